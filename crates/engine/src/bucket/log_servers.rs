@@ -38,9 +38,4 @@ impl LogServers {
         clients.insert(url.to_owned(), client.clone());
         Ok(client)
     }
-
-    /// Lists the results of [`Self::connect`] with their URLs.
-    pub fn list_clients(&self) -> Vec<(String, Arc<dyn LogServerClient>)> {
-        self.clients.lock().clone().into_iter().collect()
-    }
 }

@@ -11,7 +11,7 @@ use wakedisk_format::{FormatError, GroupMarker, LogId, LogStoreAddress, decode_o
 use wakedisk_store::{Backend, Capabilities, Class, Environment, ProbeError, Store, WriteOutcome, probe_store};
 
 use super::deleter::Deleter;
-use super::slots::{RecordLocation, SlotStore};
+use super::slots::SlotStore;
 use crate::error::{EngineError, Result};
 use crate::util::memory::MemoryBudget;
 
@@ -112,12 +112,5 @@ impl LogStores {
 
     pub fn connect_all(&self, addresses: &[LogStoreAddress]) -> Result<Vec<Arc<LogStore>>> {
         addresses.iter().map(|address| self.connect(address)).collect()
-    }
-
-    /// Returns the bucket of `location`, in a log whose descriptor names `addresses`.
-    pub fn get_slots(&self, addresses: &[LogStoreAddress], location: RecordLocation) -> Result<Arc<SlotStore>> {
-        let Some(index) = location.store_index else { return Ok(self.main_slots.clone()) };
-        let describe_index = || EngineError::InvalidArgument(format!("the log has no log store {index}"));
-        Ok(self.connect(addresses.get(usize::from(index)).ok_or_else(describe_index)?)?.slots.clone())
     }
 }

@@ -9,7 +9,7 @@ mod format_gate;
 mod header_limits;
 mod heads;
 mod listing;
-#[allow(dead_code)]
+mod locations;
 mod log_servers;
 mod log_stores;
 mod omitted_heads;
@@ -30,13 +30,14 @@ pub(crate) use self::format_gate::{FormatGate, FormatStage};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
 pub(crate) use self::listing::has_confirmed_packs;
+pub(crate) use self::locations::{
+    ReadUnit, RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, locate_copies,
+};
 pub(crate) use self::log_servers::{LogServers, create_stream_id};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
 pub(crate) use self::precondition::Precondition;
-pub(crate) use self::slots::{
-    IndexedCommit, RecordCopy, RecordLocation, SlotId, SlotStore, estimate_decoding_size, get_span,
-};
+pub(crate) use self::slots::{IndexedCommit, SlotStore, estimate_decoding_size};
 pub(crate) use self::snapshot_pages::SnapshotQuery;
 pub(crate) use self::undeletion::ClaimOutcome;

@@ -1,22 +1,19 @@
 //! Creates, reads and deletes the slots of a log.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use az::StrictAs;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use wakedisk_format::{
-    CommitEntry, CommitHeader, FormatError, GroupEnds, LogId, Record, RecordId, encode_object, keys,
-};
+use wakedisk_format::{CommitEntry, CommitHeader, FormatError, GroupEnds, LogId, Record, encode_object, keys};
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::header_limits::{HeaderLimits, HeaderPermit};
 use super::listing::explain_missing_object;
+use super::locations::{RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, get_span, locate_copies};
 use super::{Deleter, Precondition};
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
@@ -26,45 +23,6 @@ use crate::util::reread::read_until_confirmed;
 const HEADER_READ_SIZE: u64 = 16 << 10;
 /// Bounds the whole commit objects that are in memory because their headers are damaged.
 const MAX_TRAILER_READ_COUNT: usize = 8;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SlotId {
-    pub lane: usize,
-    pub slot: u64,
-}
-
-impl SlotId {
-    /// Describes the failure to decode the record `id` in this slot.
-    pub fn describe_record_error(self, log_id: LogId, id: RecordId, error: FormatError) -> EngineError {
-        let record = format!("{} (generation {} of disk {})", self.format_key(log_id), id.generation, id.disk_id);
-        EngineError::from_format_error(&record, error)
-    }
-
-    pub fn format_key(self, log_id: LogId) -> String {
-        keys::format_slot_key(log_id, self.lane, self.slot)
-    }
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct RecordLocation {
-    pub slot: SlotId,
-    /// The log store in which the slot was found, or `None` for the main bucket.
-    pub store_index: Option<u8>,
-    offset: u64,
-    length: u32,
-}
-
-impl RecordLocation {
-    pub fn get_range(&self) -> Range<u64> {
-        self.offset..self.offset.saturating_add(self.length.into())
-    }
-}
-
-/// One copy of a record.
-pub(crate) struct RecordCopy {
-    pub entry: CommitEntry,
-    pub location: RecordLocation,
-}
 
 /// The header of a commit object.
 #[derive(Default)]
@@ -79,20 +37,9 @@ impl IndexedCommit {
     /// Returns `None` for a seal.
     fn from_header(slot: SlotId, header: CommitHeader, header_size: usize) -> Option<Self> {
         let CommitHeader::Records { entries, ends, group_ends, .. } = header else { return None };
-        let mut offset = header_size as u64;
-        let locate_record = |entry: CommitEntry| {
-            let location = RecordLocation { slot, store_index: None, offset, length: entry.length };
-            offset = location.get_range().end;
-            RecordCopy { entry, location }
-        };
-        Some(Self { copies: entries.into_iter().map(locate_record).collect(), ends, group_ends })
+        let copies = locate_copies(SourceId::MainBucket, slot, header_size as u64, entries).collect();
+        Some(Self { copies, ends, group_ends })
     }
-}
-
-/// Returns the bytes from the first to the last of `locations`, which are in one slot.
-pub(crate) fn get_span(locations: impl Iterator<Item = RecordLocation>) -> Range<u64> {
-    let ranges = locations.map(|location| location.get_range());
-    ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
 }
 
 /// Returns the memory for a record's decompressed payload, and for the change set or pack that is built from it.
@@ -366,10 +313,10 @@ impl SlotStore {
         Ok(result.map(|(header, size)| (header, copy_header(size))))
     }
 
-    /// Reserves the memory that [`Self::read_records`] needs for each element of `slots`.
-    pub async fn reserve_spans(&self, slots: &[Vec<RecordLocation>]) -> Reservation {
-        let spans = slots.iter().map(|locations| get_span(locations.iter().copied()));
-        let byte_count = spans.map(|span| span.end - span.start).fold(0, u64::saturating_add);
+    /// Reserves the memory for one read of each element of `reads`.
+    pub async fn reserve_reads(&self, reads: &[Vec<RecordLocation>]) -> Reservation {
+        let byte_count =
+            reads.iter().map(|locations| compute_read_size(locations.iter().copied())).fold(0, u64::saturating_add);
         self.memory.reserve(MemoryPool::EncodedRecords, byte_count).await
     }
 

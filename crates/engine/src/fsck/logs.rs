@@ -255,7 +255,7 @@ impl LogChecker<'_> {
             (depth == Depth::Copies || !record.entry.is_copy) && self.disks.contains(&record.entry.disk_key)
         });
         let locations: Vec<_> = records.iter().map(|record| record.location).collect();
-        let _encoded_reservation = store.reserve_spans(std::slice::from_ref(&locations)).await;
+        let _encoded_reservation = store.reserve_reads(std::slice::from_ref(&locations)).await;
         let (log_id, records) = (self.log_id, Arc::new(records));
         let read_and_verify = || async {
             let encoded = match store.read_records(REQUESTER, log_id, &locations).await {
@@ -268,7 +268,8 @@ impl LogChecker<'_> {
             let verify = move || {
                 let result = records.iter().zip(&encoded).try_for_each(|(record, bytes)| {
                     let id = record.entry.id;
-                    verify_record(&record.entry, bytes).map_err(|error| slot.describe_record_error(log_id, id, error))
+                    verify_record(&record.entry, bytes)
+                        .map_err(|error| record.location.describe_record_error(log_id, id, error))
                 });
                 (result, encoded)
             };

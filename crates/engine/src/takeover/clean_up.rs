@@ -41,7 +41,10 @@ impl Recoverer {
     pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor) {
         let LogState::Recovered(outcome) = &descriptor.state else { return };
         if outcome.damaged_disks.is_empty() {
-            self.clean_up_main_bucket(Class::Control, log_id, outcome).await;
+            futures::join!(
+                self.delete_listed_streams(log_id, descriptor),
+                self.clean_up_main_bucket(Class::Control, log_id, outcome)
+            );
             self.clean_up_log_stores(Class::Control, log_id, descriptor).await;
         }
     }
@@ -53,8 +56,13 @@ impl Recoverer {
             self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
+        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id);
+        if is_own_bucket {
+            self.delete_listed_streams(log_id, &descriptor).await;
+        }
+        let has_retained_streams = !is_own_bucket && !descriptor.server_groups.is_empty();
         // A sweep finds the slots of lane groups that the log had dropped.
-        if !descriptor.lane_groups.is_empty() || is_replacement_descriptor(&descriptor) {
+        if !descriptor.lane_groups.is_empty() || has_retained_streams || is_replacement_descriptor(&descriptor) {
             self.begin_retention(log_id).await;
         }
         self.run_once((log_id, CleanUp::MainBucket), self.clean_up_main_bucket(Class::Gc, log_id, outcome)).await;
@@ -68,7 +76,7 @@ impl Recoverer {
             return self.start_zonal_clean_up(log_id);
         }
         self.slots.create_retention_marker(log_id, Duration::ZERO).await;
-        tracing::info!(log = %log_id, ?retention, "retaining the log's records in its log stores");
+        tracing::info!(log = %log_id, ?retention, "retaining the log's records in its log stores or on its log servers");
     }
 
     /// Deletes the records of `log_id`, whose retention has passed, from the log stores in the background.
@@ -90,6 +98,7 @@ impl Recoverer {
         if let LogState::Recovered(outcome) = &descriptor.state
             && !self.has_held_disk(log_id, &outcome.damaged_disks).await
         {
+            self.delete_listed_streams(log_id, &descriptor).await;
             self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
         }
         self.slots.delete_retention_markers(log_id).await;

@@ -10,8 +10,9 @@ use futures::{StreamExt, stream};
 use wakedisk_format::{DiskKey, DiskName, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
+use super::attempt::release_disks;
 use super::progress::{Phase, Takeover};
-use super::replay::{release_disks, wait_for_boot_time};
+use super::replay::wait_for_boot_time;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{SlotId, StoredDescriptor};
 use crate::error::{EngineError, Result};

@@ -11,15 +11,18 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use wakedisk_format::{
-    ChangeSet, Location, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message, encode_peer_message,
+    ChangeSet, DiskId, Location, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message,
+    encode_peer_message,
 };
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::peers::Peer;
-use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_slot, split_into_sequences};
+use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_read_unit, split_into_sequences};
+use super::servers::connect_groups;
+use super::source::LogSources;
 use super::uploads::PackUploads;
-use crate::bucket::{SlotId, get_span};
+use crate::bucket::{ReadUnit, SlotId, compute_read_size};
 use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
@@ -56,52 +59,73 @@ fn get_share_size(recoverer: &Recoverer) -> u64 {
     (recoverer.config.log_size_target / SHARES_PER_LOG as u64).min(MAX_SHARE_SIZE)
 }
 
-/// Returns the bytes that `records`, which are in one slot, add to a share.
-fn compute_slot_weight(records: &[&LoggedRecord]) -> u64 {
-    let span = get_span(records.iter().map(|record| record.location));
-    (span.end - span.start).max(records.len() as u64 * MIN_RECORD_WEIGHT)
+/// Returns the bytes that `records`, which have one [`ReadUnit`], add to a share.
+fn compute_weight(records: &[&LoggedRecord]) -> u64 {
+    compute_read_size(records.iter().map(|record| record.location)).max(records.len() as u64 * MIN_RECORD_WEIGHT)
 }
 
 pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterator<Item = &'a LoggedRecord>) -> bool {
-    group_by_slot(records).values().map(|records| compute_slot_weight(records)).sum::<u64>()
+    group_by_read_unit(records).values().map(|records| compute_weight(records)).sum::<u64>()
         <= get_share_size(recoverer)
 }
 
-/// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk.
+/// Returns the sequences of `records` in the order in which they are divided into shares, as parts with their weights.
 ///
-/// `get_age` estimates the order in which the slots were written. Slots of similar age share a host, so that blocks
-/// which were written together stay together.
+/// Slots of similar age share a host, so that blocks which were written together stay together. The records on log servers
+/// are divided by disk instead, which costs no further reads, and takes one PUT for each disk.
+fn list_share_parts<'a>(
+    records: &[&'a LoggedRecord],
+    get_age: impl Fn(SlotId) -> u64,
+) -> Vec<(Vec<&'a LoggedRecord>, u64)> {
+    let mut sequences_by_first_slot: BTreeMap<SlotId, Vec<_>> = BTreeMap::new();
+    let mut sequences_by_disk: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
+    for sequence in split_into_sequences(records.iter().copied(), |record| record.dependency_count) {
+        match sequence[0].location.get_read_unit() {
+            ReadUnit::Slot(slot) => sequences_by_first_slot.entry(slot).or_default().extend(sequence),
+            ReadUnit::ServerGroup(_) => sequences_by_disk.entry(sequence[0].id.disk_id).or_default().extend(sequence),
+        }
+    }
+    let units = group_by_read_unit(records.iter().copied().filter(|record| !record.location.is_on_servers()));
+    let mut slots = Vec::from_iter(units.into_values());
+    slots.sort_by_key(|records| get_age(records[0].location.slot));
+    let slot_parts = slots.into_iter().map(|records| {
+        (sequences_by_first_slot.remove(&records[0].location.slot).unwrap_or_default(), compute_weight(&records))
+    });
+    let disk_parts = sequences_by_disk.into_values().map(|records| {
+        let weight = compute_weight(&records);
+        (records, weight)
+    });
+    slot_parts.chain(disk_parts).collect()
+}
+
+/// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk. `get_age`
+/// estimates the order in which the slots were written.
 pub(super) async fn repack_records(
-    Repacker { recoverer, log_id, log_stores, uploads, stalled_reads }: Repacker<'_>,
+    repacker @ Repacker { recoverer, sources, .. }: Repacker<'_>,
     records: &[&LoggedRecord],
     peers: &[Peer],
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
     let share_size = get_share_size(recoverer);
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
-    let mut slots = Vec::from_iter(group_by_slot(records.iter().copied()));
-    slots.sort_by_key(|(slot, _)| get_age(*slot));
-    let mut sequences_by_first_slot: BTreeMap<SlotId, Vec<_>> = BTreeMap::new();
-    for sequence in split_into_sequences(records.iter().copied(), |record| record.dependency_count) {
-        sequences_by_first_slot.entry(sequence[0].location.slot).or_default().extend(sequence);
-    }
     let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
-    for (slot, records) in slots {
-        let sequences = sequences_by_first_slot.remove(&slot).unwrap_or_default();
+    for (sequences, weight) in list_share_parts(records, get_age) {
         // All that no peer is left for is one share, which takes the fewest PUTs.
         if last_size >= share_size && shares.len() <= delegated_count {
-            shares.push(RepackShare { log_id, log_stores: log_stores.to_vec(), records: Vec::new() });
+            shares.push(RepackShare {
+                log_id: sources.log_id,
+                log_stores: sources.log_stores.clone(),
+                records: Vec::new(),
+            });
             last_size = 0;
         }
-        last_size += compute_slot_weight(&records);
+        last_size += weight;
         shares.last_mut().expect("a share was pushed").records.extend(sequences.into_iter().cloned());
     }
     shares.retain(|share| !share.records.is_empty());
 
     let repack_share = async |(index, share): (usize, &RepackShare)| {
-        let repack_locally = || async {
-            share.repack(recoverer, uploads, stalled_reads).await.into_iter().flatten().flatten().collect()
-        };
+        let repack_locally = || async { share.repack(repacker).await.into_iter().flatten().flatten().collect() };
         if index >= delegated_count || shares.len() == 1 {
             return repack_locally().await;
         }
@@ -163,16 +187,20 @@ impl Recoverer {
         })?;
         let share: RepackShare = decode_peer_message(REQUEST_CONTEXT, request)
             .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
-        // Requests to a log store carry this host's credentials, so only the main bucket may name one.
-        if !share.log_stores.is_empty() {
-            let stored = self.descriptors.read_descriptor(Class::Control, share.log_id).await?;
-            if stored.descriptor.log_stores != share.log_stores {
+        // Requests to log stores and log servers carry this host's credentials, so only the main bucket may name one.
+        let mut server_groups = Vec::new();
+        if !share.log_stores.is_empty() || share.records.iter().any(LoggedRecord::has_copy_on_servers) {
+            let descriptor = self.descriptors.read_descriptor(Class::Control, share.log_id).await?.descriptor;
+            if descriptor.log_stores != share.log_stores {
                 let message = format!("the repack request's log_stores are not those of log {}", share.log_id);
                 return Err(EngineError::InvalidArgument(message));
             }
+            server_groups = connect_groups(self, share.log_id, &descriptor);
         }
-        let uploads = PackUploads::new(None);
-        let repacked = share.repack(self, &uploads, None).await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let sources = &LogSources::new(self, share.log_id, &share.log_stores, server_groups, None);
+        let uploads = &PackUploads::new(None);
+        let results = share.repack(Repacker { recoverer: self, sources, uploads }).await;
+        let repacked = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         for disk_id in BTreeSet::from_iter(repacked.iter().map(|(id, _)| id.disk_id)) {
             uploads.wait_for_disk(disk_id).await?;
         }

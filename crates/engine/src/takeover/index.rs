@@ -147,7 +147,7 @@ impl LogIndex {
     /// Makes each record's location one outside `store_indices`, if it has such a copy.
     pub fn avoid_stores(&mut self, store_indices: &BTreeSet<usize>) {
         let is_avoided =
-            |location: &RecordLocation| location.store_index.is_some_and(|index| store_indices.contains(&index.into()));
+            |location: &RecordLocation| location.get_store_index().is_some_and(|index| store_indices.contains(&index));
         self.outlines.values_mut().for_each(|outline| outline.avoided_stores.clone_from(store_indices));
         let records = self.disks.values_mut().flat_map(DiskRecords::values_mut);
         for record in records.filter(|record| is_avoided(&record.location)) {

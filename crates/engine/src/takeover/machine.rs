@@ -24,7 +24,7 @@ use wakedisk_store::Class;
 
 use super::progress::Takeover;
 use super::seal::LaneListings;
-use super::{Goal, Recoverer, TakeoverRequest, damage, replay};
+use super::{Goal, Recoverer, TakeoverRequest, attempt, damage};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
 use crate::protocol::compute_lease_expiry;
@@ -91,7 +91,7 @@ pub(super) async fn run_takeover(
             State::Following(stored) => machine.follow_claim(stored).await?,
             State::Replaying(stored, listings) => {
                 let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
-                let release = replay::release_disks(recoverer, takeover, &descriptor, listings, lease_end);
+                let release = attempt::release_disks(recoverer, takeover, &descriptor, listings, lease_end);
                 machine.hold_claim(stored, release).await?
             }
             State::Abandoning(stored) => {

@@ -2,6 +2,7 @@
 //!
 //! `Recoverer::register_takeover` is the only way into the state machine, which is in [`machine`].
 
+mod attempt;
 mod clean_up;
 mod damage;
 mod delegate;
@@ -24,6 +25,8 @@ mod replay;
 mod retention;
 mod seal;
 mod selection;
+mod servers;
+mod source;
 mod stalled_reads;
 mod sweep;
 mod uploads;
@@ -121,7 +124,6 @@ pub(crate) struct Recoverer {
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
     pub log_stores: Arc<LogStores>,
-    #[allow(dead_code)]
     pub log_servers: Arc<LogServers>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,

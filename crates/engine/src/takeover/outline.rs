@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use wakedisk_format::{DiskEpoch, RecordId};
-use wakedisk_store::Class;
 
 use super::records::{DiskRecords, insert_copy};
 use super::repack::{LoggedRecord, Repacker, split_into_sequences};
-use crate::bucket::{RecordCopy, RecordLocation, SlotId};
-use crate::error::{EngineError, Result};
+use crate::bucket::{RecordCopy, RecordLocation, SlotId, SourceId};
+use crate::error::Result;
 
 /// A window has one record for each of these bytes of the pool size.
 const POOL_BYTES_PER_RECORD: u64 = 4 << 10;
@@ -26,7 +25,7 @@ struct SlotSpan {
 /// The slots that have records of one disk.
 #[derive(Default)]
 pub(super) struct DiskOutline {
-    spans: BTreeMap<(DiskEpoch, SlotId, Option<u8>), SlotSpan>,
+    spans: BTreeMap<(DiskEpoch, SlotId, SourceId), SlotSpan>,
     max_dependency_count: u32,
     /// Their headers are read only for generations that no other bucket has.
     pub avoided_stores: BTreeSet<usize>,
@@ -34,7 +33,7 @@ pub(super) struct DiskOutline {
 
 impl DiskOutline {
     pub fn get_memory_size(&self) -> usize {
-        self.spans.len() * size_of::<((DiskEpoch, SlotId, Option<u8>), SlotSpan)>()
+        self.spans.len() * size_of::<((DiskEpoch, SlotId, SourceId), SlotSpan)>()
     }
 
     pub fn iter_epochs(&self) -> impl Iterator<Item = DiskEpoch> {
@@ -50,7 +49,7 @@ impl DiskOutline {
     fn add_span(&mut self, epoch: DiskEpoch, span: SlotSpan) {
         let Range { start, end } = span.generations;
         let known =
-            &mut self.spans.entry((epoch, span.location.slot, span.location.store_index)).or_insert(span).generations;
+            &mut self.spans.entry((epoch, span.location.slot, span.location.source)).or_insert(span).generations;
         *known = known.start.min(start)..known.end.max(end);
     }
 
@@ -87,7 +86,7 @@ impl DiskOutline {
     async fn read_chain(&self, repacker: Repacker<'_>, first: RecordId, end: u64) -> Result<Vec<LoggedRecord>> {
         let (epoch, mut records, mut failures) = (get_epoch(first), DiskRecords::new(), Vec::new());
         let is_avoided = |span: &&SlotSpan| {
-            span.location.store_index.is_some_and(|index| self.avoided_stores.contains(&index.into()))
+            span.location.get_store_index().is_some_and(|index| self.avoided_stores.contains(&index))
         };
         let spans = self.spans.iter().filter(|((other, ..), _)| *other == epoch).map(|(_, span)| span);
         let (avoided, preferred): (Vec<_>, Vec<_>) = spans
@@ -129,21 +128,13 @@ impl SlotSpan {
         first: RecordId,
         end: u64,
     ) -> (Range<u64>, Result<Vec<RecordCopy>>) {
-        let (Repacker { recoverer, log_id, .. }, RecordLocation { slot, store_index, .. }) = (repacker, self.location);
         let read = async {
-            let slots = recoverer.log_stores.get_slots(repacker.log_stores, self.location)?;
-            let commit = slots.index_slot(Class::Control, log_id, slot).await?;
-            let mut copies = commit.ok_or_else(|| EngineError::from_missing_object(&slot.format_key(log_id)))?.copies;
+            let mut copies = repacker.sources.get_source(self.location.source)?.list_copies(self.location.slot).await?;
             copies.retain(|copy| (first..RecordId { generation: end, ..first }).contains(&copy.entry.id));
             copies.shrink_to_fit();
-            copies.iter_mut().for_each(|copy| copy.location.store_index = store_index);
             Ok(copies)
         };
-        let result = match repacker.stalled_reads.zip(store_index) {
-            Some((stalled_reads, store_index)) => stalled_reads.monitor_read(store_index.into(), read).await,
-            None => read.await,
-        };
-        (self.generations.clone(), result)
+        (self.generations.clone(), read.await)
     }
 }
 

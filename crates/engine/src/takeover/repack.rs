@@ -20,9 +20,9 @@ use wakedisk_format::{
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
-use super::stalled_reads::StalledReads;
+use super::source::LogSources;
 use super::uploads::{EncodedPacks, PackUploads, allocate_pack, upload_packs};
-use crate::bucket::{RecordLocation, SlotId, estimate_decoding_size, get_max_slot_read_count};
+use crate::bucket::{ReadUnit, RecordLocation, SlotId, estimate_decoding_size, get_max_slot_read_count};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
 use crate::packs::page_cache::Page;
@@ -34,6 +34,9 @@ use crate::util::reread::read_until_confirmed;
 const RESULT_SIZE_PER_RECORD: u64 = 256;
 /// Beyond that, the disks of one share may together use `memory_limit` divided by this.
 const SPARE_RESULT_DIVISOR: u64 = 256;
+/// Log servers read any set of records at the same cost, so a batch of theirs ends at the first disk after this many bytes.
+/// It is then decoded while the next ones are read.
+const SERVER_BATCH_SIZE: u64 = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoggedRecord {
@@ -42,6 +45,12 @@ pub(super) struct LoggedRecord {
     /// The original, if it landed.
     pub location: RecordLocation,
     pub other_copies: Vec<RecordLocation>,
+}
+
+impl LoggedRecord {
+    pub fn has_copy_on_servers(&self) -> bool {
+        self.location.is_on_servers() || self.other_copies.iter().any(RecordLocation::is_on_servers)
+    }
 }
 
 /// Records with their data in packs. A record omits the blocks that a later record of the same share writes again, so it
@@ -59,14 +68,8 @@ pub(super) struct RepackShare {
 impl RepackShare {
     /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
-    pub async fn repack(
-        &self,
-        recoverer: &Arc<Recoverer>,
-        uploads: &PackUploads,
-        stalled_reads: Option<&StalledReads>,
-    ) -> Vec<Result<RepackedRecords>> {
-        let repacker =
-            Repacker { recoverer, log_id: self.log_id, log_stores: &self.log_stores, uploads, stalled_reads };
+    pub async fn repack(&self, repacker: Repacker<'_>) -> Vec<Result<RepackedRecords>> {
+        let recoverer = repacker.recoverer;
         let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
         let batches = repacker.split_into_batches(&self.records);
         let results = batches.into_iter().map(|batch| async move {
@@ -90,6 +93,10 @@ struct SlotSpans {
 impl SlotSpans {
     fn add_records(&mut self, records: &[&LoggedRecord]) {
         for record in records {
+            if record.location.is_on_servers() {
+                self.byte_count += u64::from(record.location.length);
+                continue;
+            }
             let range = record.location.get_range();
             let span = self.spans.entry(record.location.slot).or_insert(range.start..range.start);
             let extended = span.start.min(range.start)..span.end.max(range.end);
@@ -114,27 +121,17 @@ type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 #[derive(Clone, Copy)]
 pub(super) struct Repacker<'a> {
     pub recoverer: &'a Arc<Recoverer>,
-    pub log_id: LogId,
-    pub log_stores: &'a [LogStoreAddress],
+    pub sources: &'a Arc<LogSources>,
     /// Results are returned before their packs are stored.
     pub uploads: &'a PackUploads,
-    pub stalled_reads: Option<&'a StalledReads>,
 }
 
 impl<'a> Repacker<'a> {
-    /// `locations` are in one slot, and not empty.
+    /// `locations` have one [`ReadUnit`], and are not empty.
     async fn read_records(self, requester: Requester, locations: &[RecordLocation]) -> Result<Vec<Bytes>> {
-        let slots = self.recoverer.log_stores.get_slots(self.log_stores, locations[0])?;
-        let (log_id, locations) = (self.log_id, locations.to_vec());
-        let monitor = self.stalled_reads.cloned().zip(locations[0].store_index);
+        let (source, locations) = (self.sources.get_source(locations[0].source)?, locations.to_vec());
         // One thread would take longer to receive a batch than the store takes to answer.
-        let read = async move {
-            let read = slots.read_records(requester, log_id, &locations);
-            match monitor {
-                Some((stalled_reads, store_index)) => stalled_reads.monitor_read(store_index.into(), read).await,
-                None => read.await,
-            }
-        };
+        let read = async move { source.read_records(requester, &locations).await };
         self.recoverer.supervisor.run_in_task("record read", read).await
     }
 
@@ -149,9 +146,13 @@ impl<'a> Repacker<'a> {
     fn split_into_batches(self, records: impl IntoIterator<Item = &'a LoggedRecord>) -> Vec<Vec<&'a LoggedRecord>> {
         let (mut batches, mut spans) = (Vec::<Vec<_>>::new(), SlotSpans::default());
         for sequence in split_into_sequences(records, |record| record.dependency_count) {
+            let is_next_disk =
+                |batch: &[&LoggedRecord]| batch.last().is_some_and(|last| last.id.disk_id != sequence[0].id.disk_id);
+            let is_large_enough = spans.spans.is_empty() && spans.byte_count >= SERVER_BATCH_SIZE;
             spans.add_records(&sequence);
+            let is_fitting = spans.byte_count <= self.recoverer.memory.get_pool_size() / 2;
             match batches.last_mut() {
-                Some(batch) if spans.byte_count <= self.recoverer.memory.get_pool_size() / 2 => batch.extend(sequence),
+                Some(batch) if is_fitting && !(is_large_enough && is_next_disk(batch)) => batch.extend(sequence),
                 _ => {
                     spans = SlotSpans::default();
                     spans.add_records(&sequence);
@@ -164,10 +165,10 @@ impl<'a> Repacker<'a> {
 
     /// Returns the records of `batch` in the order of their ids.
     async fn read_batch(self, batch: Vec<&'a LoggedRecord>) -> Vec<EncodedRecord<'a>> {
-        let slots = group_by_slot(batch);
+        let slots = group_by_read_unit(batch);
         let locations: Vec<Vec<_>> =
             slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
-        let reservation = Arc::new(self.recoverer.slots.reserve_spans(&locations).await);
+        let reservation = Arc::new(self.recoverer.slots.reserve_reads(&locations).await);
         let read_permits = &Semaphore::new(get_max_slot_read_count(&self.recoverer.memory));
         let reads = locations.into_iter().map(|locations| async move {
             let _permit = read_permits.acquire().await;
@@ -232,15 +233,12 @@ impl<'a> Repacker<'a> {
         if encoded.packs.is_empty() {
             return Ok((repacked, result_reservation));
         }
-        let (log_id, log_stores, records) =
-            (self.log_id, self.log_stores.to_vec(), logged.into_iter().cloned().collect());
-        let (group, recoverer, stalled_reads) =
-            (RepackShare { log_id, log_stores, records }, self.recoverer.clone(), self.stalled_reads.cloned());
+        let records = Vec::from_iter(logged.into_iter().cloned());
+        let (recoverer, sources) = (self.recoverer.clone(), self.sources.clone());
         let failure = self.uploads.get_disk_failure(disk_id);
         self.uploads.start_upload(self.recoverer, disk_id, async move {
-            let (recoverer, log_stores, uploads) = (&recoverer, &group.log_stores, &PackUploads::new(None));
-            let repacker = Repacker { recoverer, log_id, log_stores, uploads, stalled_reads: stalled_reads.as_ref() };
-            upload_packs(recoverer, &failure, encoded, |ids| repacker.encode_group_again(&group.records, ids)).await
+            let repacker = Repacker { recoverer: &recoverer, sources: &sources, uploads: &PackUploads::new(None) };
+            upload_packs(&recoverer, &failure, encoded, |ids| repacker.encode_group_again(&records, ids)).await
         });
         Ok((repacked, result_reservation))
     }
@@ -274,7 +272,7 @@ impl<'a> Repacker<'a> {
                     let EncodedRecord { record, bytes, .. } = &mut records[index];
                     let intact_bytes = self.read_intact_copy(requester, record).await?;
                     if intact_bytes == *bytes {
-                        return Err(record.location.slot.describe_record_error(self.log_id, record.id, error));
+                        return Err(record.location.describe_record_error(self.sources.log_id, record.id, error));
                     }
                     *bytes = intact_bytes;
                 }
@@ -303,7 +301,9 @@ impl<'a> Repacker<'a> {
                     |result: &Result<Bytes>| result.iter().all(|bytes| Record::verify(record.id, bytes).is_ok());
                 let encoded = read_until_confirmed(read, is_intact).await?;
                 let result = Record::verify(record.id, &encoded);
-                result.map(|()| encoded).map_err(|error| copy.slot.describe_record_error(self.log_id, record.id, error))
+                result
+                    .map(|()| encoded)
+                    .map_err(|error| copy.describe_record_error(self.sources.log_id, record.id, error))
             };
             match read_copy.await {
                 Err(error @ EngineError::Damaged(_)) => _ = first_error.get_or_insert(error),
@@ -337,11 +337,11 @@ pub(super) fn split_into_sequences<T>(
     sequences
 }
 
-pub(super) fn group_by_slot<'a>(
+pub(super) fn group_by_read_unit<'a>(
     records: impl IntoIterator<Item = &'a LoggedRecord>,
-) -> BTreeMap<SlotId, Vec<&'a LoggedRecord>> {
+) -> BTreeMap<ReadUnit, Vec<&'a LoggedRecord>> {
     let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    records.into_iter().for_each(|record| slots.entry(record.location.slot).or_default().push(record));
+    records.into_iter().for_each(|record| slots.entry(record.location.get_read_unit()).or_default().push(record));
     slots
 }
 

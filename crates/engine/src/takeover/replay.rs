@@ -4,33 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wakedisk_format::{
     BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, CheckpointTable, DiskEpoch, DiskKey, Head, LogDescriptor,
-    LogId, LogStoreAddress, ManifestRef, RecordId, RecoveryOutcome,
+    LogId, ManifestRef, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
-use super::delegate::{check_packs, find_peers, fits_in_one_share, is_repacked, repack_records};
+use super::Recoverer;
+use super::delegate::{check_packs, fits_in_one_share, is_repacked, repack_records};
 use super::index::LogIndex;
 use super::outline::{DiskOutline, get_epoch};
-use super::passes::PassSchedule;
 use super::peers::Peer;
 use super::progress::{Phase, Takeover};
-use super::quorum::{Depth, Quorum, ZonalRecovery};
+use super::quorum::Quorum;
 use super::records::DiskRecords;
 use super::repack::{LoggedRecord, Repacker};
-use super::seal::{LaneListings, check_ends};
-use super::selection::DiskSelection;
-use super::stalled_reads::StalledReads;
+use super::source::LogSources;
 use super::uploads::{PackUploads, allocate_pack};
-use super::{Goal, Recoverer};
 use crate::bucket::{SlotId, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{PackSink, append_run};
@@ -38,24 +34,16 @@ use crate::packs::layer::Layer;
 use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
 use crate::protocol::head::{is_held_by, recover_disk};
-use crate::protocol::shorten_lease_wait;
 use crate::util::memory::Reservation;
 
 /// The memory of one fragment or zeroed range in a [`Layer`], at most.
 const EXTENT_SIZE: u64 = 192;
 
-/// Doubles with each attempt, so that a recovery also finishes on slow log stores.
-const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
-/// A read of records from a log store has stalled after this long without progress. Doubles when a store stalls again.
-const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_READ_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long the release of one disk waits for requests that only concern other disks.
 const OTHER_DISKS_TIMEOUT: Duration = Duration::from_secs(5);
-const ADMISSION_POLL_DELAY: Duration = Duration::from_millis(50);
 
 type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
-type HeadReads = BTreeMap<DiskKey, BoxFuture<'static, Result<StoredHead>>>;
+pub(super) type HeadReads = BTreeMap<DiskKey, BoxFuture<'static, Result<StoredHead>>>;
 
 /// A disk that has records or an interim checkpoint in the log.
 struct LoggedDisk {
@@ -66,215 +54,26 @@ struct LoggedDisk {
     outline: Option<DiskOutline>,
 }
 
-/// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
-/// is swapped before the boot time `lease_end`.
-pub(super) async fn release_disks(
-    recoverer: &Arc<Recoverer>,
-    takeover: &Takeover,
-    descriptor: &LogDescriptor,
-    listings: LaneListings,
-    lease_end: Duration,
-) -> Result<RecoveryOutcome> {
-    let zonal = ZonalRecovery::new(recoverer, takeover, descriptor);
-    let (mut schedule, mut damaged_disks, mut released_epochs) = (PassSchedule::new(), Vec::new(), BTreeSet::new());
-    loop {
-        let pass = run_pass(recoverer, takeover, descriptor, &listings, lease_end, &zonal, &schedule).await?;
-        let selection = pass.selection.lock();
-        let Some(outcome) = pass.outcome else {
-            tracing::warn!(log = %takeover.log_id, "postponing the disks of a stalled pass of the takeover");
-            schedule.record_pass(&selection, false);
-            continue;
-        };
-        damaged_disks.extend(outcome.damaged_disks);
-        released_epochs.extend(outcome.released_epochs);
-        if schedule.is_last_pass(&selection) {
-            let released_epochs = released_epochs.into_iter().collect();
-            return Ok(RecoveryOutcome { seals: outcome.seals, damaged_disks, released_epochs });
-        }
-        let deferred_count = selection.get_deferred_count();
-        tracing::info!(log = %takeover.log_id, deferred_count, "reading the log again for disks that did not fit");
-        schedule.record_pass(&selection, true);
-        takeover.record_progress();
-    }
-}
-
-/// The result of a takeover of some of a log's disks.
-struct Pass {
-    /// `None` if the pass stalled, and was cancelled.
-    outcome: Option<RecoveryOutcome>,
-    selection: Arc<Mutex<DiskSelection>>,
-}
-
-/// Releases as many of the disks that `schedule` does not exclude as one index holds.
-async fn run_pass(
-    recoverer: &Arc<Recoverer>,
-    takeover: &Takeover,
-    descriptor: &LogDescriptor,
-    listings: &LaneListings,
-    lease_end: Duration,
-    zonal: &ZonalRecovery<'_>,
-    schedule: &PassSchedule,
-) -> Result<Pass> {
-    let (log_id, mut marker_timeout) = (takeover.log_id, FIRST_MARKER_TIMEOUT);
-    let (mut is_first_attempt, mut read_timeout, mut _stall) = (true, FIRST_READ_TIMEOUT, None);
-    loop {
-        if !std::mem::take(&mut is_first_attempt) {
-            zonal.clear_silent_stores();
-        }
-        takeover.set_phase(Phase::Sealing);
-        let Some((quorum, sealed)) = seal_log(recoverer, takeover, descriptor, listings, zonal, schedule).await? else {
-            tracing::info!(log = %log_id, "the takeover waits for the memory of another");
-            while !recoverer.try_admit_large_index(takeover) {
-                sleep(ADMISSION_POLL_DELAY).await;
-            }
-            continue;
-        };
-        if !quorum.apply_group_ends(&sealed.index.lock().group_ends) {
-            tracing::warn!(log = %log_id, "a log store lacks a slot that a later commit lists, so the takeover starts again");
-            continue;
-        }
-        let failed_stores = zonal.failed_stores.lock().clone();
-        sealed.index.lock().avoid_stores(&failed_stores);
-        let selection = sealed.index.lock().selection.clone();
-        let lease_end = sealed.last_commit_at.map_or(lease_end, |time| shorten_lease_wait(descriptor, lease_end, time));
-        let stalled_reads = &StalledReads::new(read_timeout);
-        let wait_for_stalled_pass = async {
-            wait_for_boot_time(recoverer, lease_end).await;
-            schedule.wait_for_stall(recoverer, takeover, &selection).await;
-        };
-        tokio::select! {
-            biased;
-            () = quorum.watch_stores(lease_end, marker_timeout) => {}
-            () = watch_seals(recoverer, log_id, sealed.seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
-            () = stalled_reads.wait_for_stall() => {}
-            result = replay_log(recoverer, takeover, descriptor, lease_end, &quorum, stalled_reads, sealed) => {
-                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
-                let result = result.map(|outcome| Pass { outcome: Some(outcome), selection: selection.clone() });
-                if descriptor.lane_groups.is_empty() || is_intact {
-                    return result;
-                }
-                // Records that vanished from a failing log store are not damaged.
-                if quorum.check_stores(Depth::Slots, marker_timeout).await {
-                    return zonal.publish_ends().await.and(result);
-                }
-            }
-            () = wait_for_stalled_pass => return Ok(Pass { outcome: None, selection: selection.clone() }),
-        }
-        let stalled_stores = stalled_reads.get_store_indices();
-        // A store is read again only for records that have no other copy.
-        let repeated_store = stalled_stores.intersection(&failed_stores).next();
-        // A request waits for a retry, which therefore ends once every store has stalled.
-        let is_retry_exhausted =
-            takeover.goal == Goal::Retry && stalled_stores.union(&failed_stores).count() == descriptor.log_stores.len();
-        _stall = repeated_store.or(stalled_stores.first().filter(|_| is_retry_exhausted)).map(|store_index| {
-            read_timeout = (read_timeout * 2).min(MAX_READ_TIMEOUT);
-            let address = &descriptor.log_stores[*store_index];
-            let cause = format!("log {log_id} needs records from {address}, which does not return them");
-            takeover.report_stall(EngineError::LogUnavailable(cause))
-        });
-        zonal.failed_stores.lock().extend(&stalled_stores);
-        *zonal.stalled_stores.lock() = stalled_stores;
-        zonal.publish_ends().await?;
-        tracing::warn!(log = %log_id, "a log store failed or a seal was lost during the takeover, which starts again");
-        marker_timeout = (marker_timeout * 2).min(MAX_MARKER_TIMEOUT);
-    }
-}
-
-/// Rule `CheckMainSealsAfterLease`: until the boot time `lease_end`, the old host counts a commit that replaces a deleted
-/// seal. Returns if one of `seals` is gone after that, and otherwise cancels `verified`.
-async fn watch_seals(
-    recoverer: &Recoverer,
-    log_id: LogId,
-    seals: Vec<u64>,
-    lease_end: Duration,
-    verified: CancellationToken,
-) {
-    wait_for_boot_time(recoverer, lease_end).await;
-    if recoverer.logs.contains(log_id) || recoverer.has_seals(log_id, &seals).await {
-        verified.cancel();
-        std::future::pending().await
-    }
-}
-
-struct SealedLog {
+pub(super) struct SealedLog {
     /// Of the main bucket's lanes.
-    seals: Vec<u64>,
-    seals_verified: CancellationToken,
-    /// A boot time after the swap to `Sealing`, since a read of the `Active` descriptor renews the commit lease too, and
-    /// after which no commit that counts was first sent. `None` if a log store may still accept one.
-    last_commit_at: Option<Duration>,
-    index: Mutex<LogIndex>,
-    table: CheckpointTable,
+    pub seals: Vec<u64>,
+    pub seals_verified: CancellationToken,
+    /// The boot time from which the log's host has no lease.
+    pub lease_end: Duration,
+    pub index: Mutex<LogIndex>,
+    pub table: CheckpointTable,
     /// Some heads, which may be older than the seals.
-    early_heads: HeadReads,
-    peers: Vec<Peer>,
+    pub early_heads: HeadReads,
+    pub peers: Vec<Peer>,
 }
 
-/// Starts to read the head of each of `new_disks`, while the other slots are being read.
-async fn read_early_heads(
-    recoverer: &Recoverer,
-    mut new_disks: mpsc::UnboundedReceiver<DiskKey>,
-    reads: &mut HeadReads,
-) -> ! {
-    loop {
-        let key = new_disks.recv().await.expect("the index holds a sender");
-        let heads = recoverer.heads.clone();
-        let read_head = |key| async move { heads.read_existing_head(Class::Control.into(), &key).await };
-        reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());
-    }
-}
-
-/// Returns `None` if the index became large, and was dropped because another takeover has a large one.
-async fn seal_log<'a>(
-    recoverer: &Recoverer,
-    takeover: &Takeover,
-    descriptor: &LogDescriptor,
-    listings: &LaneListings,
-    zonal: &'a ZonalRecovery<'a>,
-    schedule: &PassSchedule,
-) -> Result<Option<(Quorum<'a>, SealedLog)>> {
-    let awaited_disks = takeover.list_awaited_disks().into_iter().collect();
-    let selection = Arc::new(DiskSelection::new(recoverer, schedule.list_excluded_disks(), awaited_disks).into());
-    let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
-    let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
-    let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
-    let lanes = listings.iter().map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
-    // A host that retires its own log has checkpointed its disks.
-    let peers =
-        async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
-    let quorum = async {
-        let quorum = zonal.seal_groups(&index).await?;
-        let is_fenced = quorum.is_writer_fenced();
-        Result::Ok((quorum, is_fenced.then(|| recoverer.environment.get_boot_time())))
-    };
-    let mut early_heads = HeadReads::new();
-    let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
-    let (lanes, quorum, table, peers) = tokio::select! {
-        biased;
-        never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
-        false = is_admitted => return Ok(None),
-        sealed = futures::future::join4(try_join_all(lanes), quorum, table, peers) => sealed,
-    };
-    tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-    let ((quorum, fenced_at), lanes) = (quorum?, lanes?);
-    index.lock().apply_selection();
-    if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
-        return Ok(None);
-    }
-    let last_commit_at = fenced_at.map(|time| lanes.iter().map(|lane| lane.last_commit_at).fold(time, Duration::max));
-    check_ends(log_id, &lanes, &index.lock().main_ends)?;
-    let (seals, seals_verified) = (lanes.iter().map(|lane| lane.slot).collect(), CancellationToken::new());
-    Ok(Some((quorum, SealedLog { seals, seals_verified, last_commit_at, index, table: table?, early_heads, peers })))
-}
-
-async fn replay_log(
+pub(super) async fn replay_log(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
     descriptor: &LogDescriptor,
-    lease_end: Duration,
     quorum: &Quorum<'_>,
-    stalled_reads: &StalledReads,
-    SealedLog { seals, seals_verified, index, mut table, mut early_heads, peers, .. }: SealedLog,
+    sources: &Arc<LogSources>,
+    SealedLog { seals, seals_verified, lease_end, index, mut table, mut early_heads, peers }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let (log_id, selection) = (takeover.log_id, index.lock().selection.clone());
     table.entries.retain(|entry| selection.lock().select_disk(&entry.disk_key));
@@ -320,16 +119,14 @@ async fn replay_log(
     tracing::debug!(log = %log_id, disk_count = disks.len(), "read the heads");
 
     let all_seals = seals.iter().copied().enumerate().chain(quorum.list_ends()).collect();
-    let log_stores = &descriptor.log_stores;
     let mut replay = Replay {
         recoverer,
         takeover,
         log_id,
-        log_stores,
         descriptor,
         lease_end,
         quorum,
-        stalled_reads,
+        sources,
         seals: all_seals,
         seals_verified,
         table,
@@ -379,7 +176,7 @@ fn iter_chain<'a>(head: &Head, records: &'a DiskRecords) -> impl Iterator<Item =
     (head.generation + 1..).map_while(move |generation| records.get(&RecordId { disk_id, epoch, generation }))
 }
 
-/// Fails unless `changes` fit `head` and this main bucket. A backup of the bucket shares the log stores with the original,
+/// Fails unless `changes` fit `head` and this main bucket. A backup of the bucket shares the log stores and servers with the original,
 /// so it can find records that followed a later resize, or that name later packs.
 async fn check_changes(recoverer: &Recoverer, head: &Head, changes: &ChangeSet) -> Result<()> {
     let fragments = changes.fragments.iter();
@@ -402,9 +199,8 @@ struct Replay<'a> {
     log_id: LogId,
     descriptor: &'a LogDescriptor,
     lease_end: Duration,
-    log_stores: &'a [LogStoreAddress],
     quorum: &'a Quorum<'a>,
-    stalled_reads: &'a StalledReads,
+    sources: &'a Arc<LogSources>,
     /// By lane.
     seals: BTreeMap<usize, u64>,
     seals_verified: CancellationToken,
@@ -416,13 +212,7 @@ struct Replay<'a> {
 
 impl Replay<'_> {
     fn get_repacker(&self) -> Repacker<'_> {
-        Repacker {
-            recoverer: self.recoverer,
-            log_id: self.log_id,
-            log_stores: self.log_stores,
-            uploads: &self.uploads,
-            stalled_reads: Some(self.stalled_reads),
-        }
+        Repacker { recoverer: self.recoverer, sources: self.sources, uploads: &self.uploads }
     }
 
     /// Iterates over the records that releasing `disk` publishes.
@@ -601,7 +391,7 @@ impl Replay<'_> {
         }
         let changes = recoverer.environment.run_blocking(move || changes.to_change_set()).await;
         reservation.resize(changes.get_memory_size() as u64);
-        if !self.log_stores.is_empty() {
+        if !self.descriptor.log_stores.is_empty() || !self.descriptor.server_groups.is_empty() {
             check_changes(recoverer, head, &changes).await?;
         }
         let allocate_pack = || allocate_pack(recoverer, head.id, head.epoch);

@@ -12,6 +12,7 @@ use wakedisk_format::{LogId, LogState};
 use wakedisk_store::Class;
 
 use super::Recoverer;
+use super::servers::run_stream_sweeps;
 use crate::bucket::{LogStore, StoredDescriptor};
 
 /// A sweep waits this long for the listing of a log store, and for the clean-ups, which then continue by themselves.
@@ -20,6 +21,9 @@ const POLL_DELAY: Duration = Duration::from_secs(1);
 const CONCURRENT_LOG_COUNT: usize = 16;
 
 pub(super) async fn run_sweeps(recoverer: Arc<Recoverer>) {
+    if !recoverer.config.log_servers.is_empty() {
+        recoverer.supervisor.spawn_service("stream sweeps", run_stream_sweeps(recoverer.clone()));
+    }
     loop {
         sleep(recoverer.config.gc.audit_interval).await;
         recoverer.sweep_logs().await;
@@ -30,7 +34,7 @@ impl Recoverer {
     /// Cleans up each `Recovered` log that has more than its seals in the main bucket or a log store known to this host.
     /// Returns those that keep records in the log stores until their retention has passed.
     pub async fn sweep_logs(self: &Arc<Self>) -> Vec<LogId> {
-        let (main_logs, zonal_logs) = self.list_logs_with_commits().await;
+        let ((main_logs, zonal_logs), _) = futures::join!(self.list_logs_with_commits(), self.sweep_streams());
         let (mut cleaned_logs, mut retained_logs) = (BTreeSet::new(), Vec::new());
         let log_ids = Vec::from_iter(main_logs.union(&zonal_logs).copied());
         let read_descriptor = |log_id| self.descriptors.read_descriptor(Class::Gc, log_id);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use wakedisk_format::{GroupLane, LaneGroup, LogId};
 use wakedisk_store::Class;
 
-use crate::bucket::{LogStore, SlotId};
+use crate::bucket::{LogStore, SlotId, SourceId};
 use crate::error::{EngineError, Result};
 use crate::takeover::Recoverer;
 use crate::takeover::index::LogIndex;
@@ -67,7 +67,10 @@ impl StoreView {
         let read_slot = async |slot: SlotId| {
             let content = match recoverer.index_slot(&slots, log_id, slot, index).await {
                 Ok(Some((mut commit, _permit))) => {
-                    commit.copies.iter_mut().for_each(|copy| copy.location.store_index = Some(store_index.strict_as()));
+                    commit
+                        .copies
+                        .iter_mut()
+                        .for_each(|copy| copy.location.source = SourceId::LogStore(store_index.strict_as()));
                     index.lock().raise_main_ends(commit.ends.get(group.floors.len()..).unwrap_or_default());
                     index.lock().raise_group_ends(commit.group_ends);
                     index.lock().insert_copies(commit.copies);

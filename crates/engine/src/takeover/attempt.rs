@@ -1,0 +1,281 @@
+//! Seals a log and replays it, in as many passes as its index needs, and as many attempts as failures of its parts need.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join5, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use wakedisk_format::{DiskKey, LogDescriptor, RecoveryOutcome};
+use wakedisk_store::Class;
+
+use super::delegate::find_peers;
+use super::index::LogIndex;
+use super::passes::PassSchedule;
+use super::progress::{Phase, Takeover};
+use super::quorum::{Depth, Quorum, ZonalRecovery};
+use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
+use super::seal::{LaneListings, check_ends};
+use super::selection::DiskSelection;
+use super::servers::{FencedGroups, Wait};
+use super::source::LogSources;
+use super::stalled_reads::StalledReads;
+use super::{Goal, Recoverer};
+use crate::error::{EngineError, Result};
+use crate::protocol::shorten_lease_wait;
+
+/// Doubles with each attempt, so that a recovery also finishes on slow log stores.
+const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A read of records from a log store has stalled after this long without progress. Doubles when a store stalls again.
+const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(300);
+const ADMISSION_POLL_DELAY: Duration = Duration::from_millis(50);
+/// The delay before an attempt that follows a repeated failure to read from log servers.
+const SERVER_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
+/// is swapped while the log's host may have a lease, which ends at the boot time `lease_end` at the latest.
+pub(super) async fn release_disks(
+    recoverer: &Arc<Recoverer>,
+    takeover: &Takeover,
+    descriptor: &LogDescriptor,
+    listings: LaneListings,
+    lease_end: Duration,
+) -> Result<RecoveryOutcome> {
+    let zonal = &ZonalRecovery::new(recoverer, takeover, descriptor);
+    let log = LogRecovery { recoverer, takeover, descriptor, listings, lease_end, zonal };
+    let (mut schedule, mut damaged_disks, mut released_epochs) = (PassSchedule::new(), Vec::new(), BTreeSet::new());
+    loop {
+        let pass = log.run_pass(&schedule).await?;
+        let selection = pass.selection.lock();
+        let Some(outcome) = pass.outcome else {
+            tracing::warn!(log = %takeover.log_id, "postponing the disks of a stalled pass of the takeover");
+            schedule.record_pass(&selection, false);
+            continue;
+        };
+        damaged_disks.extend(outcome.damaged_disks);
+        released_epochs.extend(outcome.released_epochs);
+        if schedule.is_last_pass(&selection) {
+            let released_epochs = released_epochs.into_iter().collect();
+            return Ok(RecoveryOutcome { seals: outcome.seals, damaged_disks, released_epochs });
+        }
+        let deferred_count = selection.get_deferred_count();
+        tracing::info!(log = %takeover.log_id, deferred_count, "reading the log again for disks that did not fit");
+        schedule.record_pass(&selection, true);
+        takeover.record_progress();
+    }
+}
+
+/// The result of a takeover of some of a log's disks.
+struct Pass {
+    /// `None` if the pass stalled, and was cancelled.
+    outcome: Option<RecoveryOutcome>,
+    selection: Arc<Mutex<DiskSelection>>,
+}
+
+/// What the failed attempts of one pass change for the next.
+struct Retries {
+    marker_timeout: Duration,
+    read_timeout: Duration,
+    server_wait: Wait,
+    stall: Option<Arc<EngineError>>,
+}
+
+struct LogRecovery<'a> {
+    recoverer: &'a Arc<Recoverer>,
+    takeover: &'a Takeover,
+    descriptor: &'a LogDescriptor,
+    listings: LaneListings,
+    lease_end: Duration,
+    zonal: &'a ZonalRecovery<'a>,
+}
+
+impl<'a> LogRecovery<'a> {
+    /// Releases as many of the disks that `schedule` does not exclude as one index holds.
+    async fn run_pass(&self, schedule: &PassSchedule) -> Result<Pass> {
+        let mut retries = Retries {
+            marker_timeout: FIRST_MARKER_TIMEOUT,
+            read_timeout: FIRST_READ_TIMEOUT,
+            server_wait: Wait::ForQuorum,
+            stall: None,
+        };
+        loop {
+            if let Some(pass) = self.run_attempt(schedule, &mut retries).await? {
+                return Ok(pass);
+            }
+            self.zonal.clear_silent_stores();
+        }
+    }
+
+    /// Returns `None` if the pass must start again.
+    async fn run_attempt(&self, schedule: &PassSchedule, retries: &mut Retries) -> Result<Option<Pass>> {
+        let &Self { recoverer, takeover, descriptor, zonal, .. } = self;
+        let log_id = takeover.log_id;
+        takeover.set_phase(Phase::Sealing);
+        let Some((quorum, servers, sealed)) = self.seal_log(schedule, retries.server_wait).await? else {
+            tracing::info!(log = %log_id, "the takeover waits for the memory of another");
+            while !recoverer.try_admit_large_index(takeover) {
+                sleep(ADMISSION_POLL_DELAY).await;
+            }
+            return Ok(None);
+        };
+        if !quorum.apply_group_ends(&sealed.index.lock().group_ends) {
+            tracing::warn!(log = %log_id, "a log store lacks a slot that a later commit lists, so the takeover starts again");
+            return Ok(None);
+        }
+        sealed.index.lock().avoid_stores(&zonal.failed_stores.lock());
+        let (selection, lease_end) = (sealed.index.lock().selection.clone(), sealed.lease_end);
+        let stalled_reads = &StalledReads::new(retries.read_timeout);
+        let sources =
+            LogSources::new(recoverer, log_id, &descriptor.log_stores, servers.list_sources(), Some(stalled_reads));
+        let wait_for_stalled_pass = async {
+            wait_for_boot_time(recoverer, lease_end).await;
+            schedule.wait_for_stall(recoverer, takeover, &selection).await;
+        };
+        tokio::select! {
+            biased;
+            () = quorum.watch_stores(lease_end, retries.marker_timeout) => {}
+            () = self.watch_seals(sealed.seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
+            () = stalled_reads.wait_for_stall() => {}
+            cause = servers.wait_for_failure() => {
+                self.record_server_failure(&cause, retries).await;
+                return Ok(None);
+            }
+            result = replay_log(recoverer, takeover, descriptor, &quorum, &sources, sealed) => {
+                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
+                let result = result.map(|outcome| Some(Pass { outcome: Some(outcome), selection: selection.clone() }));
+                if !is_intact && !servers.has_all_answers() && retries.server_wait == Wait::ForQuorum {
+                    retries.server_wait = Wait::ForAllMembers;
+                    return Ok(None);
+                } else if descriptor.lane_groups.is_empty() || is_intact {
+                    return result;
+                }
+                // Records that vanished from a failing log store are not damaged.
+                if quorum.check_stores(Depth::Slots, retries.marker_timeout).await {
+                    return zonal.publish_ends().await.and(result);
+                }
+            }
+            () = wait_for_stalled_pass => return Ok(Some(Pass { outcome: None, selection: selection.clone() })),
+        }
+        self.record_store_failure(stalled_reads.get_store_indices(), retries).await.map(|()| None)
+    }
+
+    /// The next attempt does without the record if the other servers show that it was never acknowledged.
+    async fn record_server_failure(&self, cause: &str, retries: &mut Retries) {
+        let log_id = self.takeover.log_id;
+        tracing::warn!(log = %log_id, cause, "a log server failed during the takeover, which starts again");
+        if std::mem::replace(&mut retries.server_wait, Wait::ForAllMembers) == Wait::ForAllMembers {
+            let cause = format!("log {log_id} needs records that a log server does not return: {cause}");
+            retries.stall = Some(self.takeover.report_stall(EngineError::LogUnavailable(cause)));
+            sleep(SERVER_RETRY_DELAY).await;
+        }
+    }
+
+    /// `stalled_stores` have not returned records. It is empty after any other failure of a log store or a seal.
+    async fn record_store_failure(&self, stalled_stores: BTreeSet<usize>, retries: &mut Retries) -> Result<()> {
+        let &Self { takeover, descriptor, zonal, .. } = self;
+        let (log_id, failed_stores) = (takeover.log_id, zonal.failed_stores.lock().clone());
+        // A store is read again only for records that have no other copy.
+        let repeated_store = stalled_stores.intersection(&failed_stores).next();
+        // A request waits for a retry, which therefore ends once every store has stalled.
+        let is_retry_exhausted =
+            takeover.goal == Goal::Retry && stalled_stores.union(&failed_stores).count() == descriptor.log_stores.len();
+        retries.stall = repeated_store.or(stalled_stores.first().filter(|_| is_retry_exhausted)).map(|store_index| {
+            retries.read_timeout = (retries.read_timeout * 2).min(MAX_READ_TIMEOUT);
+            let address = &descriptor.log_stores[*store_index];
+            let cause = format!("log {log_id} needs records from {address}, which does not return them");
+            takeover.report_stall(EngineError::LogUnavailable(cause))
+        });
+        zonal.failed_stores.lock().extend(&stalled_stores);
+        *zonal.stalled_stores.lock() = stalled_stores;
+        zonal.publish_ends().await?;
+        tracing::warn!(log = %log_id, "a log store failed or a seal was lost during the takeover, which starts again");
+        retries.marker_timeout = (retries.marker_timeout * 2).min(MAX_MARKER_TIMEOUT);
+        Ok(())
+    }
+
+    /// Rule `CheckMainSealsAfterLease`: until the boot time `lease_end`, the old host counts a commit that replaces a
+    /// deleted seal. Returns if one of `seals` is gone after that, and otherwise cancels `verified`.
+    async fn watch_seals(&self, seals: Vec<u64>, lease_end: Duration, verified: CancellationToken) {
+        let (recoverer, log_id) = (self.recoverer, self.takeover.log_id);
+        wait_for_boot_time(recoverer, lease_end).await;
+        if recoverer.logs.contains(log_id) || recoverer.has_seals(log_id, &seals).await {
+            verified.cancel();
+            std::future::pending().await
+        }
+    }
+
+    /// Returns `None` if the index became large, and was dropped because another takeover has a large one.
+    async fn seal_log(
+        &self,
+        schedule: &PassSchedule,
+        wait: Wait,
+    ) -> Result<Option<(Quorum<'a>, FencedGroups, SealedLog)>> {
+        let &Self { recoverer, takeover, descriptor, zonal, .. } = self;
+        let awaited_disks = takeover.list_awaited_disks().into_iter().collect();
+        let selection = Arc::new(DiskSelection::new(recoverer, schedule.list_excluded_disks(), awaited_disks).into());
+        let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
+        let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
+        let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
+        let lanes =
+            self.listings.iter().map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
+        // A host that retires its own log has checkpointed its disks.
+        let peers =
+            async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
+        let quorum = async {
+            let quorum = zonal.seal_groups(&index).await?;
+            let is_fenced = quorum.is_writer_fenced();
+            Result::Ok((quorum, is_fenced.then(|| recoverer.environment.get_boot_time())))
+        };
+        let servers = async {
+            let servers = FencedGroups::fence(recoverer, takeover, descriptor, wait).await;
+            servers.index_batches(recoverer, &index).await.map(|()| servers)
+        };
+        let mut early_heads = HeadReads::new();
+        let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
+        let (lanes, quorum, servers, table, peers) = tokio::select! {
+            biased;
+            never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
+            false = is_admitted => return Ok(None),
+            sealed = join5(try_join_all(lanes), quorum, servers, table, peers) => sealed,
+        };
+        tracing::debug!(log = %log_id, "sealed and indexed the lanes");
+        let ((quorum, fenced_at), servers, lanes) = (quorum?, servers?, lanes?);
+        index.lock().apply_selection();
+        if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
+            return Ok(None);
+        }
+        // `fenced_at` is after the swap to `Sealing`, which ends the renewals by reads of the descriptor. It is `None` if a
+        // log store may still accept a commit.
+        let commit_times = lanes.iter().map(|lane| lane.last_commit_at).chain([servers.fenced_at]);
+        let last_commit_at = fenced_at.map(|time| commit_times.fold(time, Duration::max));
+        let lease_end =
+            last_commit_at.map_or(self.lease_end, |time| shorten_lease_wait(descriptor, self.lease_end, time));
+        check_ends(log_id, &lanes, &index.lock().main_ends)?;
+        let (seals, seals_verified) = (lanes.iter().map(|lane| lane.slot).collect(), CancellationToken::new());
+        Ok(Some((
+            quorum,
+            servers,
+            SealedLog { seals, seals_verified, lease_end, index, table: table?, early_heads, peers },
+        )))
+    }
+}
+
+/// Starts to read the head of each of `new_disks`, while the other slots are being read.
+async fn read_early_heads(
+    recoverer: &Recoverer,
+    mut new_disks: mpsc::UnboundedReceiver<DiskKey>,
+    reads: &mut HeadReads,
+) -> ! {
+    loop {
+        let key = new_disks.recv().await.expect("the index holds a sender");
+        let heads = recoverer.heads.clone();
+        let read_head = |key| async move { heads.read_existing_head(Class::Control.into(), &key).await };
+        reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());
+    }
+}

@@ -1,0 +1,205 @@
+//! Fences and indexes the groups of log servers that a log lists. `docs/internals/log-servers.md` has the rules.
+
+mod clean_up;
+mod proof;
+mod reader;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use wakedisk_format::{LogDescriptor, LogId, ServerGroup};
+use wakedisk_log_protocol::{FencedStream, LogServerError, LogServerResult, StreamId};
+
+pub(super) use self::clean_up::run_stream_sweeps;
+use self::proof::GroupView;
+use self::reader::GroupReader;
+use super::Recoverer;
+use super::index::LogIndex;
+use super::progress::Takeover;
+use super::source::LogSource;
+use crate::bucket::{RecordCopy, create_stream_id};
+use crate::error::{EngineError, Result};
+use crate::util::memory::Reservation;
+
+/// A takeover reports a stall once too few members have answered for this long. A restart of a server takes less.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long [`Wait::ForAllMembers`] waits for the last member.
+const LAST_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The delay before a member that does not count is asked again. It doubles up to `MAX_RETRY_DELAY`.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const BATCHES_PER_JOB: usize = 2048;
+const CONCURRENT_JOB_COUNT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wait {
+    ForQuorum,
+    /// The last member can show that an unreadable batch was never acknowledged.
+    ForAllMembers,
+}
+
+fn get_stream_id(log_id: LogId, descriptor: &LogDescriptor, group: &ServerGroup) -> StreamId {
+    create_stream_id(descriptor.bucket_id.expect("a descriptor with a server group has one"), log_id, group.number)
+}
+
+/// Returns the sources for a host that repacks a share of `log_id`. `descriptor` is from this host's main bucket.
+pub(super) fn connect_groups(
+    recoverer: &Recoverer,
+    log_id: LogId,
+    descriptor: &LogDescriptor,
+) -> Vec<(u32, Arc<dyn LogSource>)> {
+    let connect_group = |group: &ServerGroup| {
+        let reader = GroupReader::new(&recoverer.log_servers, get_stream_id(log_id, descriptor, group), group, None);
+        (group.number, reader as Arc<dyn LogSource>)
+    };
+    descriptor.server_groups.iter().map(connect_group).collect()
+}
+
+/// Rule `FenceBeforeRead`: the same request fences the stream and lists its batches.
+async fn fence_member(recoverer: &Recoverer, url: &str, stream: StreamId, floor: u64) -> LogServerResult<FencedStream> {
+    let client = recoverer.log_servers.connect(url).map_err(|error| LogServerError::Unavailable(error.to_string()))?;
+    let fence = async move { timeout(FENCE_TIMEOUT, client.fence_stream(stream, floor)).await };
+    let result = recoverer.supervisor.run_in_task("fence", fence).await;
+    result.unwrap_or_else(|_| Err(LogServerError::Unavailable(format!("no answer in {FENCE_TIMEOUT:?}"))))
+}
+
+/// Returns once the members' answers are complete. Until then it asks those again that do not count, since a server may
+/// return with the right disk at any time.
+async fn fence_group(
+    recoverer: &Recoverer,
+    takeover: &Takeover,
+    stream: StreamId,
+    group: &ServerGroup,
+    wait: Wait,
+) -> GroupView {
+    let ask_member = |index: usize, delay: Duration| async move {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        (index, delay, fence_member(recoverer, &group.members[index].url, stream, group.floor).await)
+    };
+    let mut fences =
+        FuturesUnordered::from_iter((0..group.members.len()).map(|index| ask_member(index, Duration::ZERO)));
+    let (mut view, started_at, log_id) = (GroupView::new(group.clone()), Instant::now(), takeover.log_id);
+    let mut stall: Option<Arc<EngineError>> = None;
+    loop {
+        let is_waiting =
+            wait == Wait::ForAllMembers && !view.has_all_answers() && started_at.elapsed() < LAST_MEMBER_TIMEOUT;
+        if !is_waiting && view.is_complete() {
+            return view;
+        }
+        if view.has_all_answers() || started_at.elapsed() >= SILENCE_TIMEOUT {
+            let (number, gap) = (group.number, view.describe_gap());
+            let cause =
+                format!("the servers of group {number} of log {log_id} cannot show that they have every flush: {gap}");
+            if stall.as_ref().is_none_or(|previous| previous.to_string() != cause) {
+                tracing::warn!(log = %log_id, cause, "the takeover waits for log servers");
+            }
+            stall = Some(takeover.report_stall(EngineError::LogUnavailable(cause)));
+        }
+        let deadline = Instant::now() + MAX_RETRY_DELAY;
+        match timeout_at(deadline, fences.next()).await {
+            Ok(Some((index, delay, answer))) => {
+                if !view.record_answer(index, answer) {
+                    fences.push(ask_member(index, (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY)));
+                }
+            }
+            // Every member counts, and yet all lack an acknowledged batch.
+            Ok(None) => fences.extend((0..group.members.len()).map(|index| ask_member(index, MAX_RETRY_DELAY))),
+            Err(_) => {}
+        }
+    }
+}
+
+/// The server groups of a log, as one attempt at its takeover has found them.
+pub(super) struct FencedGroups {
+    readers: Vec<Arc<GroupReader>>,
+    /// Rule `WaitForLeaseAfterFence`. No request that is first sent after this boot time gets a quorum.
+    pub fenced_at: Duration,
+    _reservation: Reservation,
+}
+
+impl FencedGroups {
+    /// `descriptor` is not `Active`. Waits for as long as too few members count, and reports that as a stall.
+    pub async fn fence(recoverer: &Recoverer, takeover: &Takeover, descriptor: &LogDescriptor, wait: Wait) -> Self {
+        let fence = async |group: &ServerGroup| {
+            let stream = get_stream_id(takeover.log_id, descriptor, group);
+            let view = fence_group(recoverer, takeover, stream, group, wait).await;
+            GroupReader::new(&recoverer.log_servers, stream, group, Some(view))
+        };
+        let readers = join_all(descriptor.server_groups.iter().map(fence)).await;
+        let _reservation =
+            recoverer.memory.charge(readers.iter().map(|reader| reader.get_view().get_memory_size()).sum());
+        Self { readers, fenced_at: recoverer.environment.get_boot_time(), _reservation }
+    }
+
+    /// Adds the records of every batch that may have been acknowledged to `index`.
+    pub async fn index_batches(&self, recoverer: &Recoverer, index: &Mutex<LogIndex>) -> Result<()> {
+        for reader in &self.readers {
+            let decode_batches = |numbers: Vec<u64>| {
+                let reader = reader.clone();
+                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers))
+            };
+            let jobs =
+                Vec::from_iter(reader.get_view().list_needed_batches().chunks(BATCHES_PER_JOB).map(<[u64]>::to_vec));
+            let mut results = stream::iter(jobs).map(decode_batches).buffered(CONCURRENT_JOB_COUNT);
+            while let Some(copies) = results.next().await {
+                index.lock().insert_copies(copies?);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_sources(&self) -> Vec<(u32, Arc<dyn LogSource>)> {
+        self.readers.iter().map(|reader| (reader.get_group_number(), reader.clone() as Arc<dyn LogSource>)).collect()
+    }
+
+    pub fn has_all_answers(&self) -> bool {
+        self.readers.iter().all(|reader| reader.get_view().has_all_answers())
+    }
+
+    /// Returns the cause once a record is unreadable because a member has failed since the fence.
+    pub async fn wait_for_failure(&self) -> String {
+        if self.readers.is_empty() {
+            return std::future::pending().await;
+        }
+        select_all(self.readers.iter().map(|reader| reader.failure.wait().boxed())).await.0.clone()
+    }
+}
+
+fn decode_batches(reader: &GroupReader, numbers: &[u64]) -> Result<Vec<RecordCopy>> {
+    let mut copies = Vec::new();
+    for number in numbers {
+        copies.extend(reader.decode_batch(*number)?);
+    }
+    Ok(copies)
+}
+
+/// Iterates over the records in whichever members of the groups answer soon. `descriptor` is not `Active`.
+pub(super) async fn list_available_copies(
+    recoverer: &Recoverer,
+    log_id: LogId,
+    descriptor: &LogDescriptor,
+) -> impl Iterator<Item = RecordCopy> + use<> {
+    let read_group = async |group: &ServerGroup| {
+        let (stream, mut view) = (get_stream_id(log_id, descriptor, group), GroupView::new(group.clone()));
+        let fences = group
+            .members
+            .iter()
+            .map(|member| timeout(SILENCE_TIMEOUT, fence_member(recoverer, &member.url, stream, group.floor)));
+        for (index, answer) in join_all(fences).await.into_iter().enumerate() {
+            answer.into_iter().for_each(|answer| _ = view.record_answer(index, answer));
+        }
+        GroupReader::new(&recoverer.log_servers, stream, group, Some(view))
+    };
+    join_all(descriptor.server_groups.iter().map(read_group)).await.into_iter().flat_map(|reader| {
+        let numbers = reader.get_view().list_needed_batches();
+        numbers.into_iter().filter_map(move |number| reader.decode_batch(number).ok()).flatten()
+    })
+}
