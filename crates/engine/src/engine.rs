@@ -243,6 +243,7 @@ impl Engine {
             heads: heads.clone(),
             descriptors: descriptors.clone(),
             log_stores,
+            log_servers,
             packs: packs.clone(),
         };
 

@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use wakedisk_format::{CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, Record};
 
+use super::log_servers::check_groups;
 use super::{Fsck, REQUESTER};
 use crate::bucket::{LogStore, SlotId, SlotStore, estimate_decoding_size};
 use crate::error::{EngineError, Result};
@@ -44,7 +45,7 @@ struct LogChecker<'a> {
     is_data_verified: bool,
 }
 
-/// Returns what would keep a takeover of the log from recovering `disks`, and each of its log stores that has failed.
+/// Returns what would keep a takeover of the log from recovering `disks`, and each of its log stores and servers that has failed.
 pub(super) async fn check_log(
     fsck: &Fsck,
     log_id: LogId,
@@ -53,6 +54,7 @@ pub(super) async fn check_log(
 ) -> Vec<String> {
     let checker = LogChecker { fsck, log_id, disks, is_data_verified };
     let mut errors = checker.check_slots().await.unwrap_or_else(|error| vec![error]);
+    errors.extend(checker.check_servers().await);
     errors.extend(checker.find_outdated_heads().await);
     errors.iter().map(|error| format!("commit log: {error}")).collect()
 }
@@ -132,6 +134,17 @@ impl LogChecker<'_> {
             .chain(group_errors)
             .chain(unreachable_stores.into_iter().map(|(_, error)| error))
             .collect())
+    }
+
+    /// [`Self::check_slots`] reports a descriptor that cannot be read.
+    async fn check_servers(&self) -> Vec<EngineError> {
+        let Ok(Some(descriptor)) = self.read_descriptor_if_needed().await else { return Vec::new() };
+        let problems = check_groups(&self.fsck.log_servers, self.log_id, &descriptor, self.is_data_verified).await;
+        if problems.is_empty() {
+            return Vec::new();
+        }
+        let Ok(Some(descriptor)) = self.read_descriptor_if_needed().await else { return Vec::new() };
+        problems.into_iter().filter(|problem| problem.is_current(&descriptor)).map(|problem| problem.error).collect()
     }
 
     /// Rule `RereadOutdatedHead`. Other checks report a descriptor or head that cannot be read.

@@ -3,6 +3,7 @@
 mod ancestors;
 mod frames;
 mod incarnations;
+mod log_servers;
 mod logs;
 mod lost_heads;
 mod pin_release;
@@ -23,7 +24,7 @@ use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::incarnations::Incarnation;
 use self::runs::{RunCell, RunCheck};
-use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore, LogStores, SnapshotQuery};
+use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore, LogServers, LogStores, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
 use crate::packs::index::{measure_sharing, stream_usage_changes};
@@ -348,6 +349,7 @@ pub(crate) struct Fsck {
     pub heads: Arc<HeadStore>,
     pub descriptors: Arc<DescriptorStore>,
     pub log_stores: Arc<LogStores>,
+    pub log_servers: Arc<LogServers>,
     pub packs: Arc<PackStore>,
 }
 

@@ -60,8 +60,6 @@ struct Machine<'a> {
     evicted_attachment: Option<AttachmentId>,
     /// This process opened the log, and has revoked its lease.
     is_own: bool,
-    /// A boot time that is later than the sending of the last heartbeat that succeeded.
-    lease_start: Option<Duration>,
 }
 
 /// Returns the `Recovered` descriptor, or `None` if the takeover was cancelled.
@@ -71,7 +69,7 @@ pub(super) async fn run_takeover(
     TakeoverRequest { log_id, goal, observed, evicted_attachment }: TakeoverRequest,
 ) -> Result<Option<LogDescriptor>> {
     let is_own = recoverer.logs.revoke_if_own(log_id);
-    let mut machine = Machine { recoverer, takeover, goal, evicted_attachment, is_own, lease_start: None };
+    let machine = Machine { recoverer, takeover, goal, evicted_attachment, is_own };
     let mut state = machine.choose_state(match observed {
         Some(observed) => observed,
         None => recoverer.descriptors.read_descriptor(Class::Control, log_id).await?,
@@ -112,11 +110,11 @@ pub(super) async fn run_takeover(
 
 impl Machine<'_> {
     /// Returns the state in which this host, without a claim, continues from `stored`.
-    fn choose_state(&mut self, stored: StoredDescriptor) -> State {
+    fn choose_state(&self, stored: StoredDescriptor) -> State {
         match stored.descriptor.state {
             LogState::Active => return State::Claiming(stored),
             LogState::Recovered(_) => return State::Recovered(stored.descriptor),
-            LogState::Sealing => _ = self.lease_start.get_or_insert(stored.observed_at),
+            LogState::Sealing => _ = self.takeover.lease_start.get_or_init(|| stored.observed_at),
         }
         let claim_duration = self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
         let now = self.recoverer.environment.get_boot_time();
@@ -131,7 +129,7 @@ impl Machine<'_> {
     }
 
     fn get_lease_end(&self, stored: &StoredDescriptor) -> Duration {
-        let lease_start = self.lease_start.unwrap_or(stored.observed_at);
+        let lease_start = self.takeover.lease_start.get().copied().unwrap_or(stored.observed_at);
         compute_lease_expiry(&stored.descriptor, lease_start, self.is_own)
     }
 
@@ -148,7 +146,7 @@ impl Machine<'_> {
         self.recoverer.descriptors.swap_descriptor(Class::Control, stored, descriptor).await
     }
 
-    async fn claim_log(&mut self, stored: StoredDescriptor) -> Result<State> {
+    async fn claim_log(&self, stored: StoredDescriptor) -> Result<State> {
         // A swap that succeeds keeps the floors, so the listings need not wait for it.
         let listings = self.recoverer.list_lanes(stored.log_id, &stored.descriptor);
         let write = tokio::select! {
@@ -160,14 +158,15 @@ impl Machine<'_> {
             DescriptorWrite::Written(written) => written,
             DescriptorWrite::Conflict(current) => return Ok(self.choose_state(current)),
         };
-        self.lease_start.get_or_insert(stored.observed_at);
+        self.takeover.lease_start.get_or_init(|| stored.observed_at);
         tracing::info!(log = %written.log_id, host = written.descriptor.host_name, "recovering log");
         Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, listings) })
     }
 
-    async fn follow_claim(&mut self, stored: StoredDescriptor) -> Result<State> {
+    async fn follow_claim(&self, stored: StoredDescriptor) -> Result<State> {
         let (environment, max_delay) = (&self.recoverer.environment, self.recoverer.config.heartbeat_interval);
-        let waited = environment.get_boot_time().saturating_sub(self.lease_start.unwrap_or_default());
+        let waited =
+            environment.get_boot_time().saturating_sub(self.takeover.lease_start.get().copied().unwrap_or_default());
         sleep((waited / POLL_DELAY_DIVISOR).min(max_delay).max(MIN_POLL_DELAY)).await;
         Ok(self.choose_state(self.recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored).await?))
     }

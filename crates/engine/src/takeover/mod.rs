@@ -156,8 +156,10 @@ impl Recoverer {
 
     fn register_takeover(self: &Arc<Self>, request: TakeoverRequest, is_required: bool) -> Arc<Takeover> {
         let (key, mut running) = ((request.log_id, request.goal), self.recoveries.running.lock());
+        let other = running.values().find(|other| other.log_id == request.log_id);
+        let lease_start = other.map(|other| other.lease_start.clone()).unwrap_or_default();
         let spawn_takeover = || {
-            let takeover = Arc::new(Takeover::new(request.log_id, request.goal));
+            let takeover = Arc::new(Takeover::new(request.log_id, request.goal, lease_start));
             let (recoverer, task_takeover) = (self.clone(), takeover.clone());
             self.supervisor.spawn_task("takeover", async move {
                 let Some(result) = machine::run_takeover(&recoverer, &task_takeover, request).await.transpose() else {

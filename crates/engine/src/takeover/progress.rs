@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +33,9 @@ pub(crate) struct Takeover {
     pub(super) is_required: AtomicBool,
     /// Whether it may build a large index. Changes only under the same lock.
     pub(super) has_large_index: AtomicBool,
+    /// A boot time that is later than the sending of the log's last successful heartbeat. This host's concurrent
+    /// takeovers of the log share it.
+    pub(super) lease_start: Arc<OnceLock<Duration>>,
     phase: Mutex<Phase>,
     /// The furthest phase of any attempt, and the time of the last progress.
     progress: Mutex<(Phase, Instant)>,
@@ -45,10 +48,11 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
-    pub(super) fn new(log_id: LogId, goal: Goal) -> Self {
+    pub(super) fn new(log_id: LogId, goal: Goal, lease_start: Arc<OnceLock<Duration>>) -> Self {
         Self {
             log_id,
             goal,
+            lease_start,
             is_required: AtomicBool::new(false),
             has_large_index: AtomicBool::new(false),
             phase: Mutex::new(Phase::Sealing),
