@@ -283,3 +283,29 @@ fn maps_each_rule_of_restore_to_an_engine_test() {
         AcceptOnlyHoldersVersions: "restored_bucket::holder_keeps_the_packs_of_a_restored_head_with_a_higher_swap_count",
     }
 }
+
+#[test]
+fn maps_each_rule_of_log_servers_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        log_servers;
+        CountDistinctServers: "rules::server_commits::two_urls_of_one_server_never_form_a_quorum",
+        CountOnlyPublishedIncarnations: "rules::server_commits::sends_no_record_to_a_group_before_a_heartbeat_has_published_it",
+        CountOnlyListedGroups: "rules::server_commits::dropped_group_gets_no_request_but_its_deletion",
+        CountOnlyWithinHeartbeatLease: "rules::server_commits::answers_count_only_within_the_heartbeat_lease",
+        CheckAfterEmptyFlush: "rules::server_commits::empty_flush_ignores_a_check_that_was_sent_before_it",
+        CatchUpBeforeRejoin: "rules::server_groups::restarted_server_joins_only_a_new_group_during_a_rolling_restart",
+        DropOnlyCheckpointedBatches: "rules::server_commits::keeps_every_batch_and_group_that_no_checkpoint_covers",
+        FenceBeforeRead: "rules::server_takeover::proofs::holder_without_the_bucket_completes_no_flush_after_the_takeover",
+        TrustOnlyPublishedIncarnations: "rules::server_takeover::proofs::server_that_was_emptied_shows_no_absence",
+        RequireBothRestartedMembers: "rules::server_takeover::proofs::restarted_server_shows_no_absence_beside_a_silent_one",
+        RefuseDamagedStreams: "rules::server_takeover::proofs::server_that_found_damage_shows_no_absence",
+        UseEveryRecordRead: "rules::server_takeover::proofs::replays_a_record_that_only_a_restarted_server_has",
+        CheckStreamFloor: "rules::server_takeover::proofs::restored_bucket_waits_for_batches_that_were_truncated_since",
+        CheckServerGroupEnd: "rules::server_takeover::proofs::published_end_reveals_the_rollback_of_every_server",
+        WaitForLeaseAfterFence: "rules::server_takeover::proofs::lease_that_servers_renew_until_a_late_fence_ends_before_the_wake",
+        TruncateOnlyPublishedFloors: "rules::server_commits::truncates_a_stream_only_up_to_a_published_floor",
+        DeleteOnlyDroppedGroups: "rules::server_takeover::clean_up::sweep_of_an_active_log_deletes_only_its_dropped_groups",
+        DeleteOnlyInOwnBucket:
+            "rules::server_takeover::clean_up::copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention",
+    }
+}

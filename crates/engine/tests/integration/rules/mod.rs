@@ -17,6 +17,7 @@ mod recovery;
 pub mod script;
 mod server_commits;
 mod server_groups;
+mod server_takeover;
 mod stalls;
 mod successors;
 mod undeletes;
