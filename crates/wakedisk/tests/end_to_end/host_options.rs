@@ -18,14 +18,6 @@ async fn start_guest(host_args: &[&str]) -> (Fixture, Guest) {
     (fixture, guest)
 }
 
-/// Makes the commit objects of host 1 fail. Its heartbeats still succeed, so it keeps its lease.
-async fn fail_commits(fixture: &Fixture) {
-    let fault = Fault::new(FaultKind::InternalError).with_client(fixture.get_host(1).access_key_id());
-    // Slot numbers have leading zeros, and no other key of a host that only flushes has.
-    let fault = fault.with_request_kind(RequestKind::Put).with_key_containing("/000000000000");
-    fixture.get_store_control().add_fault(&fault).await.unwrap();
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn request_deadline_fails_a_stalled_flush_and_a_later_flush_saves_its_writes() {
     let (fixture, guest) = start_guest(&["--request-deadline", "1s"]).await;
@@ -46,10 +38,13 @@ async fn request_deadline_fails_a_stalled_flush_and_a_later_flush_saves_its_writ
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn empty_flush_needs_a_commit_object() {
+async fn empty_flush_needs_a_read_of_the_descriptor() {
     for host_args in [&["--no-lease"][..], &[]] {
         let (fixture, guest) = start_guest(host_args).await;
-        fail_commits(&fixture).await;
+        // Heartbeats continue, so the lease stays valid.
+        let fault =
+            Fault::new(FaultKind::InternalError).with_request_kind(RequestKind::Get).with_key_containing("/descriptor");
+        fixture.get_store_control().add_fault(&fault).await.unwrap();
         let mut flush = pin!(guest.session.flush());
         tokio::time::timeout(Duration::from_secs(2), &mut flush)
             .await
