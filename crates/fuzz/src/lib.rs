@@ -4,6 +4,7 @@ mod changes;
 mod fuse;
 mod import;
 mod keys;
+mod log_server;
 mod nbd;
 mod objects;
 mod strict_device;
@@ -25,6 +26,7 @@ pub fn find_target(name: &str) -> Option<Target> {
         "fuse" => fuse::check_request,
         "import" => import::check_upload,
         "keys" => keys::check_key,
+        "log_server" => log_server::check_input,
         "nbd" => nbd::check_session,
         "objects" => objects::check_section,
         "tokens" => tokens::check_file,

@@ -59,6 +59,13 @@ fn replays_changes() {
 }
 
 #[test]
+fn replays_log_server_inputs() {
+    let frames = ["hello", "request", "response"];
+    let requests = ["status", "open", "append", "check", "truncate", "fence", "read", "delete", "list_streams"];
+    replay_corpus("log_server", [&frames[..], &requests, &["damaged stream", "replayed batch"]].concat());
+}
+
+#[test]
 fn replays_keys() {
     replay_corpus("keys", ["head", "pack", "pin", "gc batch", "log marker", "slot"]);
 }
