@@ -129,12 +129,12 @@ fn split_range(range: &BatchRange) -> impl Iterator<Item = BatchRange> {
 fn divide_ranges(ranges: &[BatchRange]) -> Vec<Vec<BatchRange>> {
     let (mut requests, mut request_size) = (Vec::<Vec<BatchRange>>::new(), 0);
     for part in ranges.iter().flat_map(split_range) {
-        request_size += part.length as usize;
+        request_size += part.get_charged_size();
         match requests.last_mut() {
             Some(last) if last.len() < MAX_READ_RANGE_COUNT && request_size <= MAX_READ_SIZE => last.push(part),
             _ => {
                 requests.push(vec![part]);
-                request_size = part.length as usize;
+                request_size = part.get_charged_size();
             }
         }
     }

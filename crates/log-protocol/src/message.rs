@@ -1,6 +1,7 @@
 //! Requests and responses. Their encoding depends on the order of variants and fields, so any change but a new last
 //! variant needs a new [`crate::frame::PROTOCOL_VERSION`].
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
@@ -10,6 +11,8 @@ use crate::{
     Batch, LogServerError, LogServerResult, MAX_BATCH_SIZE, MAX_INDEX_SIZE, MAX_READ_RANGE_COUNT, MAX_READ_SIZE,
     Payload,
 };
+
+const TYPICAL_BATCH_SIZE: usize = 16 << 10;
 
 /// Drawn at random by the `Open` that creates a stream, and stored with it.
 ///
@@ -86,20 +89,32 @@ impl Request {
                 check_limit("index size", batch.index_size, MAX_INDEX_SIZE.min(batch.get_size()))
             }
             Self::Read { ranges, .. } => {
+                let mut verified_numbers = BTreeSet::new();
+                if !ranges.iter().all(|range| range.length > 0 || verified_numbers.insert(range.batch_number)) {
+                    return Err(LogServerError::InvalidRequest("a batch has several ranges of length 0".into()));
+                }
                 check_limit("range count", ranges.len(), MAX_READ_RANGE_COUNT)?;
-                check_limit("read size", ranges.iter().map(|range| range.length as usize).sum(), MAX_READ_SIZE)
+                check_limit("read size", ranges.iter().map(BatchRange::get_charged_size).sum(), MAX_READ_SIZE)
             }
             _ => Ok(()),
         }
     }
 }
 
-/// A range of a batch's data. Offset 0 is the first byte after its index.
+/// A range of a batch's data. Offset 0 is the first byte after its index. A `length` of 0 returns nothing,
+/// and verifies the whole batch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchRange {
     pub batch_number: u64,
     pub offset: u32,
     pub length: u32,
+}
+
+impl BatchRange {
+    /// Returns what the range counts towards `MAX_READ_SIZE`.
+    pub fn get_charged_size(&self) -> usize {
+        if self.length == 0 { TYPICAL_BATCH_SIZE } else { self.length as usize }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

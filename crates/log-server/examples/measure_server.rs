@@ -204,7 +204,7 @@ async fn run_recoverer(
 fn get_server_cpu_time() -> anyhow::Result<Duration> {
     let mut total = Duration::ZERO;
     for task in std::fs::read_dir("/proc/self/task")? {
-        let read_file = |name| Some(std::fs::read_to_string(task.as_ref().ok()?.path().join(name)).ok()?);
+        let read_file = |name| std::fs::read_to_string(task.as_ref().ok()?.path().join(name)).ok();
         if let Some(statistics) = read_file("comm").filter(|name| name == "connection\n").and(read_file("schedstat")) {
             total += Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?);
         }

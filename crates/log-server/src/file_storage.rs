@@ -9,16 +9,20 @@ use anyhow::{Context, bail, ensure};
 use az::StrictAs;
 use rustix::fs::OFlags;
 
+use crate::semaphore::Semaphore;
 use crate::storage::AlignedBuffer;
 use crate::{DEFAULT_SEGMENT_SIZE, Storage};
 
 const FILE_NAME: &str = "segments";
 const SEGMENT_SIZE: u64 = DEFAULT_SEGMENT_SIZE as u64;
+/// Bounds the reads that an append can queue behind at the device.
+const MAX_CONCURRENT_READ_COUNT: usize = 2;
 
 /// Every block is written once before use. An overwrite then changes no metadata that `fdatasync` must commit.
 pub struct FileStorage {
     file: File,
     size: u64,
+    reads: Semaphore,
     _directory_lock: File,
 }
 
@@ -76,7 +80,7 @@ impl FileStorage {
         for created in directory.ancestors().take(new_directory_count) {
             File::open(created.join(".."))?.sync_all()?;
         }
-        Ok(Self { file, size, _directory_lock: directory_lock })
+        Ok(Self { file, size, reads: Semaphore::new(MAX_CONCURRENT_READ_COUNT), _directory_lock: directory_lock })
     }
 }
 
@@ -86,6 +90,7 @@ impl Storage for FileStorage {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _permit = self.reads.acquire_permit(1);
         self.file.read_exact_at(buffer, offset)
     }
 

@@ -33,8 +33,6 @@ const MAX_SMALL_FRAME_SIZE: usize = 640 << 10;
 const LARGE_REQUEST_MEMORY: usize = 256 << 20;
 /// Shared by the responses to reads and fences.
 const LARGE_RESPONSE_MEMORY: usize = 512 << 20;
-/// Bounds the reads that an append can queue behind at the device.
-const MAX_CONCURRENT_READ_COUNT: usize = 4;
 
 /// Each call returns the current setting, so that files can be reloaded.
 pub trait ServiceCredentials: Send + Sync + 'static {
@@ -50,7 +48,6 @@ pub struct Service {
     metrics: Metrics,
     request_memory: Semaphore,
     response_memory: Semaphore,
-    reads: Semaphore,
     /// By the number of the connection.
     sockets: Mutex<BTreeMap<u64, Arc<TcpStream>>>,
     has_failed: Notify,
@@ -64,7 +61,6 @@ impl Service {
             metrics: Metrics::default(),
             request_memory: Semaphore::new(LARGE_REQUEST_MEMORY),
             response_memory: Semaphore::new(LARGE_RESPONSE_MEMORY),
-            reads: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             sockets: Mutex::default(),
             has_failed: Notify::new(),
         })
@@ -221,9 +217,7 @@ impl<'a> Connection<'a> {
                 _ => None,
             };
             let memory_permit = response_size.map(|size| service.response_memory.acquire_permit(size));
-            let read_permit = matches!(request, Request::Read { .. }).then(|| service.reads.acquire_permit(1));
             let result = self.commit.start_request(request_id, request);
-            drop(read_permit);
             result.into_iter().for_each(|result| self.queue_response(request_id, result));
             if memory_permit.is_some() {
                 self.send_responses()?;

@@ -47,16 +47,20 @@ impl ReadPlan {
                 (end <= batch.header.size as usize).then_some((batch, start, end))
             });
             if let Some((batch, start, end)) = located {
-                for fragment_index in start / FRAGMENT_SIZE..end.div_ceil(FRAGMENT_SIZE) {
+                let fragment_indexes = match range.length {
+                    0 => 0..batch.locations.len(),
+                    _ => start / FRAGMENT_SIZE..end.div_ceil(FRAGMENT_SIZE),
+                };
+                for fragment_index in fragment_indexes {
                     let EntryLocation { segment_index, offset } = batch.locations[fragment_index];
                     let entry_start = u64::from(segment_index) * segment_size as u64 + u64::from(offset);
                     let fragment = batch.header.get_fragment_range(fragment_index);
+                    let get_offset = |offset: usize| offset.clamp(fragment.start, fragment.end) - fragment.start;
                     let piece = Piece {
                         entry_range: entry_start..entry_start + batch.header.get_entry_size(fragment_index) as u64,
                         batch: batch.header,
                         fragment_index,
-                        range_in_fragment: start.max(fragment.start) - fragment.start
-                            ..end.min(fragment.end) - fragment.start,
+                        range_in_fragment: get_offset(start)..get_offset(end),
                         range_index,
                         output_offset,
                     };

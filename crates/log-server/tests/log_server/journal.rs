@@ -161,6 +161,16 @@ fn read_omits_only_the_unavailable_ranges() {
 }
 
 #[test]
+fn empty_range_verifies_its_whole_batch() {
+    let fixture = Fixture::new();
+    let writer = fixture.open_stream(1);
+    (1..3).for_each(|number| _ = fixture.run_request(writer.create_append(number, 40_000)).unwrap());
+    fixture.storage.corrupt_byte(fixture.storage.find_bytes(&create_data(2, 40_000)[39_990..])[0]);
+    let ranges = [1, 2].map(|batch_number| BatchRange { batch_number, offset: 0, length: 0 });
+    assert_eq!(fixture.read_ranges(writer.stream, ranges.into()), (vec![1], Default::default()));
+}
+
+#[test]
 fn damage_is_reported_unless_it_could_be_a_torn_last_write() {
     for (damaged_number, is_closed, is_reported) in [(1, false, true), (3, false, false), (3, true, true)] {
         let fixture = Fixture::new();
