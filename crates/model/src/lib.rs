@@ -8,6 +8,8 @@ pub mod backup;
 pub mod check;
 pub mod forks;
 pub mod gc_queue;
+pub mod head_index;
+pub mod holder_index;
 pub mod inheritance;
 pub mod interim;
 pub mod log_servers;
