@@ -18,14 +18,15 @@ use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::{Backend, Capabilities, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
-    Deleter, DescriptorStore, FormatGate, HeadStore, LogServers, LogStore, LogStoreConnector, LogStores, SlotStore,
+    Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, IndexWriter, LogServers, LogStore, LogStoreConnector,
+    LogStores, SlotStore,
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
-use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator};
+use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator, HolderSweep};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, ServerPool, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
@@ -118,10 +119,12 @@ impl Engine {
         let heads = HeadStore::new(
             store.clone(),
             gate.clone(),
+            IndexWriter::new(store.clone(), gate.clone(), environment.clone()),
             hedges.clone(),
             environment.clone(),
             config.index.page_snapshot_count,
         );
+        let index = HeadIndex::new(store.clone(), gate.clone(), heads.clone(), deleter.clone());
         let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
         let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
         let log_stores = Arc::new(LogStores {
@@ -227,6 +230,7 @@ impl Engine {
             environment: environment.clone(),
             store: store.clone(),
             deleter,
+            index: index.clone(),
             gate: gate.clone(),
             heads: heads.clone(),
             descriptors: descriptors.clone(),
@@ -251,13 +255,23 @@ impl Engine {
         supervisor.spawn_service("log writer", run_logs(log_writer));
         supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
         supervisor.spawn_service("writeback", run_writeback(writeback_services, disks.clone()));
+        let holder_sweep = HolderSweep {
+            host_name: config.host_name.clone(),
+            environment: environment.clone(),
+            heads: heads.clone(),
+            index: index.clone(),
+            descriptors: descriptors.clone(),
+            logs: logs.clone(),
+            disks: disks.clone(),
+        };
+        supervisor.spawn_service("holder sweep", holder_sweep.run());
         start_collector(&collector, &supervisor);
         for store in own_log_stores.iter().map(|log_store| log_store.store.clone()).chain([store.clone()]) {
             supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
         }
 
         let manager = Arc::new_cyclic(|this| DiskManager {
-            catalog: Catalog::new(heads.clone(), descriptors.clone()),
+            catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone()),
             creator: HeadCreator::new(environment.clone(), heads.clone(), collector.clone()),
             config,
             environment: environment.clone(),
@@ -265,6 +279,7 @@ impl Engine {
             store: store.clone(),
             gate,
             heads,
+            index,
             descriptors: descriptors.clone(),
             packs,
             logs: logs.clone(),

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::section::{append_section, decode_section};
 use crate::{
-    AttachmentId, DiskId, DiskKey, FormatError, LogId, ManifestRef, PackPosition, PagedSnapshots, PinId, SnapshotId,
-    SnapshotName, decode_object, encode_object,
+    AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, LogId, ManifestRef, PackPosition,
+    PagedSnapshots, PinId, SnapshotId, SnapshotName, decode_object, encode_finalized_object, encode_object,
+    is_finalized_object,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -335,7 +337,32 @@ impl Head {
         encode_object(key, self)
     }
 
+    /// The size of a final tombstone of version 5, by which a listing identifies it. Every other head of that version is
+    /// larger.
+    pub const FINAL_TOMBSTONE_SIZE: u64 = 43;
+
+    /// Like [`Self::encode`], but with version 5.
+    pub fn encode_finalized(&self, key: &str) -> Bytes {
+        if !self.is_final_tombstone() {
+            return encode_finalized_object(key, self);
+        }
+        let (id, mut output) = (u128::from(self.id).to_be_bytes(), Vec::new());
+        let payload = [&id[..], &self.swap_count.to_le_bytes(), &[self.was_never_live.into()]].concat();
+        append_section(&mut output, key.as_bytes(), FINALIZED_VERSION, Codec::None, &payload);
+        output.into()
+    }
+
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, FormatError> {
-        decode_object(key, bytes)
+        if bytes.len() as u64 != Self::FINAL_TOMBSTONE_SIZE || !is_finalized_object(bytes) {
+            return decode_object(key, bytes);
+        }
+        let payload = decode_section(key.as_bytes(), FINALIZED_VERSION, bytes)?.payload;
+        let parse_payload = || {
+            let (id, rest) = payload.split_first_chunk()?;
+            let (swap_count, &[was_never_live @ (0 | 1)]) = rest.split_first_chunk()? else { return None };
+            let (swap_count, was_never_live) = (u64::from_le_bytes(*swap_count), was_never_live == 1);
+            Some(Self { swap_count, was_never_live, ..Self::new_final_tombstone(u128::from_be_bytes(*id).into()) })
+        };
+        parse_payload().ok_or_else(|| FormatError::from_cause("the payload is not that of a final tombstone"))
     }
 }

@@ -3,6 +3,9 @@
 //! A listing can contain foreign keys, such as those of a cluster whose prefix is nested in ours. Each parser therefore
 //! accepts only the exact output of its formatter.
 
+mod index;
+
+pub use self::index::{HOLDER_ENTRIES_PREFIX, HolderEntry, IndexKind};
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
 pub const BUCKET_FORMAT_KEY: &str = "cluster/format";
@@ -32,8 +35,8 @@ pub fn parse_head_key(key: &str) -> Option<DiskKey> {
     (format_head_key(&disk_key) == key).then_some(disk_key)
 }
 
-/// The marker says that the head at `key` with `etag` is a final tombstone, which saves a listing the read of it. It
-/// sorts before all heads of its name, because release 0.1.0 expects the newest head last.
+/// A marker of formats 2 to 4, which says that the head at `key` with `etag` is a final tombstone. It sorts before all
+/// heads of its name.
 pub fn format_final_marker_key(key: &DiskKey, etag: &str) -> String {
     let etag_hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, etag.trim_matches('"').as_bytes());
     format!("{HEADS_PREFIX}{}{FINAL_MARKER_INFIX}{:08x}-{etag_hash:016x}", key.name, key.incarnation)

@@ -309,3 +309,15 @@ fn maps_each_rule_of_log_servers_to_an_engine_test() {
             "rules::server_takeover::clean_up::copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention",
     }
 }
+
+#[test]
+fn maps_each_rule_of_holder_index_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        holder_index;
+        IndexBeforeHolder: "rules::holder_index::wake_swaps_no_head_before_its_entry",
+        IndexEachLog: "rules::holder_index::lists_a_disk_that_has_moved_to_the_next_log_of_its_host",
+        KeepEntryDuringSwap: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
+        ReplaceRemovedEntry: "rules::holder_index::late_removal_does_not_hide_the_next_wake",
+        RemoveOnlyRecoveredEntry: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
+    }
+}

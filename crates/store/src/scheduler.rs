@@ -28,10 +28,12 @@ pub enum Class {
     Checkpoint,
     Prefetch,
     Gc,
+    /// Listings and checks of many disks' metadata.
+    Scan,
 }
 
 impl Class {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Heartbeat,
         Self::Commit,
         Self::Control,
@@ -40,17 +42,19 @@ impl Class {
         Self::Checkpoint,
         Self::Prefetch,
         Self::Gc,
+        Self::Scan,
     ];
 
     pub fn as_str(self) -> &'static str {
-        ["heartbeat", "commit", "control", "demand_read", "stream", "checkpoint", "prefetch", "gc"][self as usize]
+        ["heartbeat", "commit", "control", "demand_read", "stream", "checkpoint", "prefetch", "gc", "scan"]
+            [self as usize]
     }
 
     fn get_concurrency_limit(self) -> usize {
         match self {
             Self::Heartbeat | Self::Stream => 64,
             Self::Commit | Self::Checkpoint | Self::Gc => 256,
-            Self::DemandRead => 1024,
+            Self::DemandRead | Self::Scan => 1024,
             // A takeover reads all slots of a full log in one round trip.
             Self::Control => 2048,
             Self::Prefetch => 192,
@@ -67,7 +71,7 @@ impl Class {
     fn get_throttle_delay(self) -> Duration {
         Duration::from_millis(match self {
             Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
-            Self::Stream | Self::Checkpoint | Self::Prefetch | Self::Gc => 50,
+            Self::Stream | Self::Checkpoint | Self::Prefetch | Self::Gc | Self::Scan => 50,
         })
     }
 }

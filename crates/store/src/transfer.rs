@@ -36,7 +36,7 @@ impl Priority {
             Class::Heartbeat | Class::Commit => Self::SmallCommit,
             Class::Control | Class::DemandRead => Self::LargeCommit,
             Class::Stream | Class::Checkpoint => Self::Pack,
-            Class::Prefetch | Class::Gc => Self::Background,
+            Class::Prefetch | Class::Gc | Class::Scan => Self::Background,
         }
     }
 

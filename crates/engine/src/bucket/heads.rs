@@ -6,21 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{Either, maybe_done, select};
-use futures::{Stream, StreamExt, stream};
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
+use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, Marker, SnapshotId, SnapshotName,
-    SnapshotObjectId, encode_finalized_object, encode_object, is_finalized_object, keys,
+    DiskId, DiskKey, DiskName, DiskState, Head, Marker, SnapshotId, SnapshotName, SnapshotObjectId, encode_object,
+    is_finalized_object, keys,
 };
-use wakedisk_store::{
-    Class, ETag, Environment, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome,
-};
+use wakedisk_store::{ETag, Environment, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome};
 
 use super::format_gate::{FormatGate, FormatStage};
-use super::listing::{explain_missing_object, list_confirmed_page, list_merged_page, merge_pages};
-use super::omitted_heads::add_omitted_heads;
+use super::index_writer::{EntryWrite, IndexWriter};
+use super::listing::{explain_missing_object, merge_pages};
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::RateLimit;
@@ -46,8 +45,17 @@ pub(crate) struct StoredHead {
     pub is_format_5: bool,
     /// Set in a [`HeadWrite::Conflict`] if the attempted version may have been written before this one.
     pub may_follow_own_swap: bool,
+    /// Set in the first version of a reservation, for its creator.
+    pub(super) entry_write: Option<EntryWrite>,
     /// The pages of snapshots that are inlined in `head`, but not in the stored object.
     loaded_pages: Arc<Vec<IdentifiedPage>>,
+}
+
+/// Compares the versions.
+impl PartialEq for StoredHead {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.key, &self.etag) == (&other.key, &other.etag)
+    }
 }
 
 pub(crate) enum SnapshotLoad {
@@ -80,69 +88,16 @@ impl StoredHead {
             is_format_5: is_finalized_object(&object.bytes),
             etag: object.etag,
             may_follow_own_swap: false,
+            entry_write: None,
             loaded_pages: Arc::default(),
         })
     }
 }
 
-/// What a listing shows of a head.
-pub(crate) struct ListedHead {
-    pub key: DiskKey,
-    pub etag: ETag,
-    /// Also set for a head that is `Moved`, and for a tombstone that has a successor and no packs.
-    pub is_final_tombstone: bool,
-}
-
-/// A position in the listing of all heads. The default is its start.
-#[derive(Default)]
-pub(crate) struct HeadCursor {
-    /// Only the names that start with it are listed.
-    name_prefix: String,
-    last_key: Option<String>,
-    /// The listed markers of final tombstones whose heads are still to come.
-    marker_keys: BTreeSet<String>,
-    /// The keys of heads that are still to come and probably exist. See [`add_omitted_heads`].
-    expected_keys: BTreeSet<String>,
-    /// A name that may have heads after `last_key`, and whose incarnation markers this cursor has not seen.
-    resumed_name: Option<DiskName>,
-}
-
-impl HeadCursor {
-    /// Returns the position after all incarnations of `name`.
-    pub fn from_last_name(name: &DiskName) -> Self {
-        Self::from_last_key(&DiskKey { name: name.clone(), incarnation: u32::MAX })
-    }
-
-    pub fn from_last_key(key: &DiskKey) -> Self {
-        let resumed_name = get_next_key(key).map(|key| key.name);
-        Self { last_key: Some(keys::format_head_key(key)), resumed_name, ..Self::default() }
-    }
-
-    pub fn with_name_prefix(self, name_prefix: &str) -> Self {
-        Self { name_prefix: name_prefix.to_owned(), ..self }
-    }
-
-    /// Returns the heads in `page`, which follows this position, and the position after it unless it is the last.
-    fn advance(self, page: ListPage) -> (Vec<ListedHead>, Option<Self>) {
-        let Self { name_prefix, last_key, mut marker_keys, expected_keys, resumed_name } = self;
-        let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
-        let mut heads = Vec::new();
-        for ListedObject { key: object_key, size, etag, .. } in page.objects {
-            if let Some(key) = keys::parse_head_key(&object_key) {
-                let is_final_tombstone = size == FORMAT_1_FINAL_TOMBSTONE_SIZE
-                    || marker_keys.remove(&keys::format_final_marker_key(&key, &etag.0));
-                heads.push(ListedHead { key, etag, is_final_tombstone });
-            } else if object_key.contains(keys::FINAL_MARKER_INFIX) {
-                marker_keys.insert(object_key);
-            }
-        }
-        (heads, page.is_truncated.then_some(Self { name_prefix, last_key, marker_keys, expected_keys, resumed_name }))
-    }
-}
-
 pub(crate) struct HeadStore {
-    store: Arc<Store>,
+    pub(super) store: Arc<Store>,
     gate: Arc<FormatGate>,
+    pub index_writer: Arc<IndexWriter>,
     hedges: Arc<HedgeBudget>,
     pub(super) environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
@@ -165,6 +120,7 @@ impl HeadStore {
     pub fn new(
         store: Arc<Store>,
         gate: Arc<FormatGate>,
+        index_writer: Arc<IndexWriter>,
         hedges: Arc<HedgeBudget>,
         environment: Arc<dyn Environment>,
         snapshots_per_page: usize,
@@ -173,6 +129,7 @@ impl HeadStore {
         Arc::new(Self {
             store,
             gate,
+            index_writer,
             hedges,
             environment,
             snapshot_pages,
@@ -189,6 +146,7 @@ impl HeadStore {
         Self::new(
             self.store.clone(),
             self.gate.clone(),
+            self.index_writer.clone(),
             self.hedges.clone(),
             self.environment.clone(),
             self.snapshots_per_page,
@@ -439,70 +397,7 @@ impl HeadStore {
         }
     }
 
-    /// Sends three LISTs. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
-    pub async fn list_page(
-        &self,
-        requester: Requester,
-        mut cursor: HeadCursor,
-    ) -> (Vec<ListedHead>, Option<HeadCursor>) {
-        let prefix = format!("{}{}", keys::HEADS_PREFIX, cursor.name_prefix);
-        if let Some(name) = cursor.resumed_name.take()
-            && let Ok(disk_keys) = self.list_incarnations(requester, &name).await
-        {
-            cursor.expected_keys.extend(disk_keys.iter().map(keys::format_head_key));
-        }
-        let after = cursor.last_key.as_deref();
-        let mut page = list_merged_page(&self.store, requester, &prefix, after, MAX_KEYS_PER_REQUEST).await;
-        add_omitted_heads(&self.store, requester, &prefix, after, &mut page, &mut cursor.expected_keys).await;
-        cursor.advance(page)
-    }
-
-    /// Returns the key of every head that is not listed as a final tombstone. A corrupted listing omits none.
-    pub async fn list_confirmed_heads(&self, requester: Requester) -> Result<Vec<DiskKey>> {
-        let (mut next_cursor, mut disk_keys) = (Some(HeadCursor::default()), Vec::new());
-        while let Some(mut cursor) = next_cursor {
-            let (after, limit) = (cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST);
-            let is_checked = |objects: &[ListedObject], index: usize| {
-                let ListedObject { key, etag, .. } = &objects[index];
-                let marker_key = keys::parse_head_key(key).map(|key| keys::format_final_marker_key(&key, &etag.0));
-                let has_marker = marker_key.is_some_and(|key| objects.iter().any(|object| object.key == key));
-                // The last key positions the next page.
-                index + 1 == objects.len() || !(has_marker || key.contains(keys::FINAL_MARKER_INFIX))
-            };
-            let mut page =
-                list_confirmed_page(&self.store, requester, keys::HEADS_PREFIX, after, limit, is_checked).await?;
-            let expected_keys = &mut cursor.expected_keys;
-            add_omitted_heads(&self.store, requester, keys::HEADS_PREFIX, after, &mut page, expected_keys).await;
-            // Only the keys are confirmed, so no size may mark a final tombstone.
-            page.objects.iter_mut().for_each(|object| object.size = 0);
-            let heads;
-            (heads, next_cursor) = cursor.advance(page);
-            disk_keys.extend(heads.into_iter().filter(|head| !head.is_final_tombstone).map(|head| head.key));
-        }
-        Ok(disk_keys)
-    }
-
-    /// If the head at `key` is a final tombstone or `Moved`, makes sure that listings show it as a final tombstone.
-    pub async fn mark_final_tombstone(&self, requester: Requester, key: &DiskKey) -> Result<()> {
-        let object = self.store.get(requester, &keys::format_head_key(key), None).await;
-        if let Some(object) = object.filter(|object| object.bytes.len() as u64 != FORMAT_1_FINAL_TOMBSTONE_SIZE) {
-            let StoredHead { head, etag, .. } = StoredHead::decode(key, object)?;
-            if head.is_final_tombstone() || head.state == DiskState::Moved {
-                self.write_marker(requester, key, &etag).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes listings skip the version `etag` of the head at `key`.
-    pub async fn write_marker(&self, requester: Requester, key: &DiskKey, etag: &ETag) {
-        let marker_key = keys::format_final_marker_key(key, &etag.0);
-        if self.store.get(requester, &marker_key, None).await.is_none() {
-            self.store.put_immutable(requester, &marker_key, encode_object(&marker_key, &Marker)).await;
-        }
-    }
-
-    /// Lets [`add_omitted_heads`] find the existing head at `key` while it is being swapped.
+    /// Lets a listing find the existing head at `key` while it is being swapped.
     pub async fn write_incarnation_marker(&self, requester: Requester, key: &DiskKey) {
         if key.incarnation > 0 && self.marked_keys.lock().get(key).is_none() {
             let marker_key = keys::format_incarnation_marker_key(key);
@@ -512,35 +407,23 @@ impl HeadStore {
         }
     }
 
-    /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
-    pub fn stream_heads<F: Future<Output = ()> + Send>(
-        &self,
-        class: Class,
-        wait_between_pages: impl Fn() -> F + Copy + Send,
-    ) -> impl Stream<Item = ListedHead> + Send {
-        let list_page = move |cursor: Option<HeadCursor>| async move {
-            let cursor = cursor?;
-            if cursor.last_key.is_some() {
-                wait_between_pages().await;
-            }
-            let (heads, next_cursor) = self.list_page(class.into(), cursor).await;
-            Some((stream::iter(heads), next_cursor))
-        };
-        stream::unfold(Some(HeadCursor::default()), list_page).flatten()
-    }
-
+    /// `head` is `Creating` or a final tombstone, unless the caller has its own means of finishing it after a crash.
     pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
         protocol::head::prepare_creation(&mut head);
         let object_key = keys::format_head_key(&key);
         let body = self.encode_head(&object_key, &head);
         let outcome = self.store.create(requester, &object_key, vec![body.clone()]).await;
-        interpret_outcome(key, head, &body, outcome)
+        let mut write = interpret_outcome(key, head, &body, outcome)?;
+        if let HeadWrite::Written(stored) = &mut write {
+            self.index_writer.record_creation(requester, stored).await;
+        }
+        Ok(write)
     }
 
     pub fn encode_head(&self, object_key: &str, head: &Head) -> Bytes {
         match self.gate.get_known_stage() {
             FormatStage::Compatible => head.encode(object_key),
-            _ => encode_finalized_object(object_key, head),
+            _ => head.encode_finalized(object_key),
         }
     }
 
@@ -549,7 +432,7 @@ impl HeadStore {
     pub async fn rewrite_head(&self, requester: Requester, current: &StoredHead) -> Result<HeadWrite> {
         self.write_incarnation_marker(requester, &current.key).await;
         let object_key = keys::format_head_key(&current.key);
-        let body = encode_finalized_object(&object_key, &current.head);
+        let body = current.head.encode_finalized(&object_key);
         let outcome = self.store.swap(requester, &object_key, &current.etag, body.clone()).await;
         interpret_outcome(current.key.clone(), current.head.clone(), &body, outcome)
     }
@@ -560,12 +443,18 @@ impl HeadStore {
         if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
         }
-        self.write_incarnation_marker(requester, &current.key).await;
+        futures::join!(
+            self.write_incarnation_marker(requester, &current.key),
+            self.index_writer.prepare_swap(requester, current, &head).boxed()
+        );
         let object_key = keys::format_head_key(&current.key);
         let (body, swap_count, start_time) =
             (self.encode_head(&object_key, &head), head.swap_count, self.environment.get_boot_time());
-        let (outcome, send_count) =
-            self.store.swap_and_count_sends(requester, &object_key, &current.etag, body.clone()).await;
+        let swap = self.store.swap_and_count_sends(requester, &object_key, &current.etag, body.clone());
+        let (outcome, send_count) = match head.holder.as_ref().filter(|_| head.holder != current.head.holder) {
+            Some(holder) => self.index_writer.run_holder_swap(holder, &current.key, swap).boxed().await,
+            None => swap.await,
+        };
         let mut write = interpret_outcome(current.key.clone(), head, &body, outcome)?;
         if let HeadWrite::Conflict(conflicting) = &mut write {
             let is_slow = self.environment.get_boot_time().saturating_sub(start_time) > MAX_PROMPT_REFUSAL_DURATION;
@@ -590,10 +479,9 @@ impl HeadStore {
     pub async fn replace_damaged_head(&self, requester: Requester, key: &DiskKey, etag: &ETag) -> bool {
         let object_key = keys::format_head_key(key);
         let tombstone = protocol::soft_deletion::create_replacement_tombstone(self.environment.generate_random());
+        self.index_writer.write_entry(requester, IndexKind::Deleted, key).await;
         let outcome = self.store.swap(requester, &object_key, etag, self.encode_head(&object_key, &tombstone)).await;
-        let WriteOutcome::Written(etag) = outcome else { return false };
-        self.write_marker(requester, key, &etag).await;
-        true
+        matches!(outcome, WriteOutcome::Written(_))
     }
 
     /// Moves the snapshots for which `head`, the version after `current`, has no room to pages.
@@ -610,7 +498,7 @@ impl HeadStore {
     }
 }
 
-fn get_next_key(key: &DiskKey) -> Option<DiskKey> {
+pub(super) fn get_next_key(key: &DiskKey) -> Option<DiskKey> {
     Some(DiskKey { name: key.name.clone(), incarnation: key.incarnation.checked_add(1)? })
 }
 
@@ -622,6 +510,7 @@ fn interpret_outcome(key: DiskKey, head: Head, body: &[u8], outcome: WriteOutcom
             etag,
             is_format_5: is_finalized_object(body),
             may_follow_own_swap: false,
+            entry_write: None,
             loaded_pages: Arc::default(),
         })),
         WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),

@@ -6,8 +6,12 @@ mod deleter;
 mod descriptors;
 mod export_id;
 mod format_gate;
+mod head_scan;
 mod header_limits;
 mod heads;
+mod index;
+mod index_writer;
+mod key_ranges;
 mod listing;
 mod locations;
 mod log_servers;
@@ -27,8 +31,12 @@ pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
+pub(crate) use self::head_scan::ListedHead;
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
-pub(crate) use self::heads::{HeadCursor, HeadStore, HeadWrite, ListedHead, SnapshotLoad, StoredHead};
+pub(crate) use self::heads::{HeadStore, HeadWrite, SnapshotLoad, StoredHead};
+pub(crate) use self::index::{AuditedKey, HeadIndex};
+pub(crate) use self::index_writer::{HolderEntryGuard, IndexWriter, RetiredEntry};
+pub(crate) use self::key_ranges::{IndexPage, KeyRange, compare_keys, get_last_key, scan_pages};
 pub(crate) use self::listing::has_confirmed_packs;
 pub(crate) use self::locations::{
     ReadUnit, RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, locate_copies,

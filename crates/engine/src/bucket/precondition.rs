@@ -9,7 +9,7 @@ use wakedisk_format::{DiskKey, Head, LogDescriptor, LogId, LogState, decode_obje
 use wakedisk_store::{Class, ETag, Object, Store};
 
 use super::StoredHead;
-use crate::protocol::head::is_held_by;
+use crate::protocol::head::{get_responsible_holder, is_held_by};
 
 /// Takes an object's key and content.
 type Predicate = dyn Fn(&str, &Object) -> bool + Send + Sync;
@@ -66,6 +66,11 @@ impl Precondition {
     /// Requires that the head at `key` does not name `log_id`.
     pub fn require_released_head(key: &DiskKey, log_id: LogId) -> Self {
         Self::require_head(key, move |head| !is_held_by(head, log_id))
+    }
+
+    /// Requires that `log_id` neither holds the head at `key`, nor has suspended it or lost it in a takeover.
+    pub fn require_unrelated_head(key: &DiskKey, log_id: LogId) -> Self {
+        Self::require_head(key, move |head| get_responsible_holder(head).is_none_or(|holder| holder.log_id != log_id))
     }
 
     /// Requires the version `swap_count` of this host's descriptor, or a later heartbeat.

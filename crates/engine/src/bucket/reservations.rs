@@ -49,6 +49,8 @@ impl HeadStore {
         source: &StoredHead,
         reservation: &StoredHead,
     ) -> Result<StoredHead> {
+        // Rule `IndexBeforeCommit`: the link makes the reservation the disk's head.
+        self.index_writer.ensure_live_entry(requester, reservation).await;
         let redirect = soft_deletion::create_redirect(source.head.id, reservation.key.clone());
         match self.swap_head(requester, source, redirect).await? {
             HeadWrite::Written(_) => self.commit_undelete(requester, reservation).await,

@@ -150,6 +150,10 @@ impl HeadStore {
         if soft_deletion::is_replacement_tombstone(&occupant.head) {
             return Ok(ClaimOutcome::Unknown);
         }
+        // Until the claim ends, the entry of `source` leads to `occupant`.
+        if occupant.head.state == DiskState::Live {
+            self.index_writer.ensure_live_entry(requester, &occupant).await;
+        }
         let mut head = source.head.clone();
         soft_deletion::end_claim(&mut head, &occupant.head);
         // A conflicting swap has recorded the same outcome.

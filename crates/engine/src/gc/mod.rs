@@ -38,7 +38,9 @@ use self::deletions::PendingDeletion;
 pub use self::pass::GcOptions;
 pub(crate) use self::pass::start_collector;
 use self::timers::VersionTimers;
-use crate::bucket::{DeleteError, Deleter, DescriptorStore, FormatGate, HeadStore, KeyGroup, Precondition, StoredHead};
+use crate::bucket::{
+    DeleteError, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, KeyGroup, Precondition, StoredHead,
+};
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
@@ -151,6 +153,7 @@ pub(crate) struct Collector {
     pub deleter: Arc<Deleter>,
     pub gate: Arc<FormatGate>,
     pub heads: Arc<HeadStore>,
+    pub index: Arc<HeadIndex>,
     pub descriptors: Arc<DescriptorStore>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,

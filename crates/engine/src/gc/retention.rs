@@ -76,8 +76,7 @@ impl GcContext<'_> {
             return Ok(());
         }
         if stored.head.state == DiskState::Moved {
-            self.charge_operations(2).await;
-            collector.heads.mark_final_tombstone(requester, &stored.key).await?;
+            self.remove_index_entries(stored, false).await?;
         } else if elapsed >= collector.config.gc.grace_period {
             self.charge_writes(2 * PUT_COST).await;
             let tombstone = Head::new_final_tombstone(collector.environment.generate_id());

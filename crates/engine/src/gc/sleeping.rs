@@ -69,7 +69,14 @@ impl<'a> GcContext<'a> {
         self.charge_operations(1).await;
         let mut stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
         let result = self.collect_head(&mut stored, is_awake_swept, outcome).await;
-        outcome.version = Some(stored.etag);
+        outcome.version = Some(stored.etag.clone());
+        // The disk is retained, or its forks keep it.
+        if result.is_ok()
+            && stored.head.is_pin_needed()
+            && matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Deleted)
+        {
+            return self.remove_index_entries(&stored, false).await;
+        }
         result
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use wakedisk_format::Head;
 
 use super::pins::NeededPin;
-use super::{DiskOutcome, GcContext, PUT_COST};
-use crate::bucket::{PinCursor, SnapshotQuery, StoredHead, has_confirmed_packs};
+use super::{DiskOutcome, GcContext};
+use crate::bucket::{DeleteError, PinCursor, SnapshotQuery, StoredHead, has_confirmed_packs};
 use crate::error::Result;
 use crate::protocol;
 
@@ -42,15 +42,21 @@ impl GcContext<'_> {
                 return Ok(false);
             } else if self.has_ancestors(&head).await? {
                 // Only its pin is still needed. Whoever finalizes its parent or its successor collects it again.
-                if !self.is_dry_run {
-                    self.charge_operations(2).await;
-                    self.collector.heads.write_marker(self.get_requester(), &stored.key, &stored.etag).await;
-                }
-                return Ok(false);
+                return self.remove_index_entries(stored, true).await.map(|()| false);
             }
         }
         protocol::head::release_successor(&mut head);
         self.swap_head(stored, head).await
+    }
+
+    /// See [`crate::bucket::HeadIndex::remove_entries`].
+    pub(super) async fn remove_index_entries(self, stored: &StoredHead, is_retired: bool) -> Result<()> {
+        if self.is_dry_run {
+            return Ok(());
+        }
+        self.charge_operations(2).await;
+        let result = self.collector.index.remove_entries(self.get_requester(), stored, is_retired).await;
+        result.map_err(DeleteError::into_engine_error)
     }
 
     /// Returns whether `head` has a parent that is not known to be a final tombstone. A head with another id than
@@ -69,11 +75,7 @@ impl GcContext<'_> {
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }
-        if !self.is_dry_run {
-            self.charge_operations(2).await;
-            self.charge_writes(if head.is_final_tombstone() { 0 } else { PUT_COST }).await;
-            self.collector.heads.mark_final_tombstone(self.get_requester(), &stored.key).await?;
-        }
+        self.remove_index_entries(&stored, false).await?;
         outcome.affected_disks.extend(head.parent.map(|parent| parent.key));
         Ok(())
     }

@@ -1,29 +1,28 @@
 //! Describing and listing disks.
 
+mod head_cache;
+mod page_builder;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use rustc_hash::FxBuildHasher;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, LogId, ReleaseReason};
-use wakedisk_store::{Class, ETag, MAX_KEYS_PER_REQUEST, Requester};
+use wakedisk_format::keys::IndexKind;
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, LogId, ReleaseReason};
+use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
 
-use crate::bucket::{DescriptorStore, HeadCursor, HeadStore, ListedHead, StoredDescriptor, StoredHead};
+use self::head_cache::HeadCache;
+use self::page_builder::PageBuilder;
+use crate::bucket::{DescriptorStore, HeadIndex, HeadStore, KeyRange, StoredDescriptor, StoredHead, scan_pages};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::util::precondition::DiskVersion;
 
-const HEAD_CACHE_CAPACITY: usize = 100_000;
-/// A page of disks starts no LIST beyond these, so that its latency does not grow with the heads that it skips.
-const MAX_LISTS_PER_PAGE: usize = 4;
-const MAX_PAGE_DURATION: Duration = Duration::from_millis(300);
-/// Only a read tells a tombstone that is not final from a live head, so even a short page reads this many at once.
-const MIN_HEADS_PER_BATCH: usize = 100;
+const REQUESTER: Requester = Requester { class: Class::Scan, owner: 0 };
+const CONCURRENT_PAGE_COUNT: usize = 128;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskPage {
@@ -59,26 +58,26 @@ pub struct DeletedDiskPage {
 pub struct DiskFilter<'a> {
     /// Unlike `predicate`, it saves the requests for the other disks.
     pub name_prefix: &'a str,
+    /// Promises that `predicate` only selects disks that this host holds, has suspended or has lost in a takeover, which
+    /// saves the requests for the others.
+    pub host_name: Option<&'a str>,
     pub predicate: Option<&'a (dyn Fn(&DiskInfo) -> bool + Sync)>,
 }
 
 /// Lets the disks of one listing share the read of their log's descriptor.
-type DescriptorReads = Mutex<BTreeMap<LogId, Arc<OnceCell<Result<StoredDescriptor>>>>>;
-
-type KeyCache<V> = quick_cache::sync::Cache<DiskKey, V, quick_cache::UnitWeighter, FxBuildHasher>;
-
-fn create_key_cache<V: Clone>() -> KeyCache<V> {
-    KeyCache::with(1024, HEAD_CACHE_CAPACITY as u64, quick_cache::UnitWeighter, FxBuildHasher, Default::default())
+#[derive(Default)]
+struct DescriptorReads {
+    reads: Mutex<BTreeMap<LogId, Arc<OnceCell<Result<StoredDescriptor>>>>>,
+    /// The logs that were `Recovered` before the heads were read.
+    recovered_log_ids: BTreeSet<LogId>,
 }
 
 /// Describes and lists disks, from their heads and their holders' descriptors.
 pub struct Catalog {
     heads: Arc<HeadStore>,
     descriptors: Arc<DescriptorStore>,
-    /// Heads from earlier listings. A listing shows ETags, so only changed heads are read again.
-    listed_heads: KeyCache<StoredHead>,
-    /// The versions that were still current after the log that they name was `Recovered`.
-    recovered_versions: KeyCache<ETag>,
+    index: Arc<HeadIndex>,
+    head_cache: HeadCache,
 }
 
 /// Returns the value of `result`, or adds `name` to `damaged_names` if its object is damaged.
@@ -93,8 +92,13 @@ fn skip_damaged<T>(result: Result<T>, name: &DiskName, damaged_names: &mut BTree
 }
 
 impl Catalog {
-    pub(crate) fn new(heads: Arc<HeadStore>, descriptors: Arc<DescriptorStore>) -> Self {
-        Self { heads, descriptors, listed_heads: create_key_cache(), recovered_versions: create_key_cache() }
+    pub(crate) fn new(heads: Arc<HeadStore>, descriptors: Arc<DescriptorStore>, index: Arc<HeadIndex>) -> Self {
+        Self { heads, descriptors, index, head_cache: HeadCache::new() }
+    }
+
+    async fn read_descriptor(&self, log_id: LogId, reads: &DescriptorReads) -> Result<StoredDescriptor> {
+        let read = reads.reads.lock().entry(log_id).or_default().clone();
+        read.get_or_init(|| self.descriptors.read_descriptor(Class::Control, log_id)).await.clone()
     }
 
     /// May describe a newer version than `stored`.
@@ -108,16 +112,14 @@ impl Catalog {
         loop {
             let mut info = DiskInfo::from(&stored);
             let Some(log_id) = stored.head.holder.as_ref().map(|holder| holder.log_id) else { return Ok(Some(info)) };
-            let read = reads.lock().entry(log_id).or_default().clone();
-            let log = read.get_or_init(|| self.descriptors.read_descriptor(Class::Control, log_id)).await;
-            let log = match log {
+            let log = match self.read_descriptor(log_id, reads).await {
                 Ok(log) if log.is_recovered() => log,
                 // Without its descriptor, nothing shows that the log has released the disk.
                 Ok(_) | Err(EngineError::Damaged(_)) => return Ok(Some(info)),
-                Err(error) => return Err(error.clone()),
+                Err(error) => return Err(error),
             };
             // Recovery leaves the heads of idle disks as they are. Any other head has changed before its descriptor.
-            if self.recovered_versions.get(&stored.key).as_ref() != Some(&stored.etag) {
+            if !reads.recovered_log_ids.contains(&log_id) {
                 let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
                 if current.head.state != DiskState::Live {
                     return Ok(None);
@@ -125,7 +127,6 @@ impl Catalog {
                     stored = current;
                     continue;
                 }
-                self.recovered_versions.insert(current.key, current.etag);
             }
             (info.holder, info.attachment_id) = (None, None);
             let is_damaged = log.descriptor.is_damaged(&stored.key) || log.descriptor.is_head_outdated(&stored.head);
@@ -136,20 +137,6 @@ impl Catalog {
         }
     }
 
-    /// Returns the version of a head that a listing showed, or a newer one.
-    async fn read_listed_head(
-        &self,
-        requester: Requester,
-        ListedHead { key, etag, .. }: &ListedHead,
-    ) -> Result<StoredHead> {
-        if let Some(stored) = self.listed_heads.get(key).filter(|stored| stored.etag == *etag) {
-            return Ok(stored);
-        }
-        let stored = self.heads.read_existing_head(requester, key).await?;
-        self.listed_heads.insert(key.clone(), stored.clone());
-        Ok(stored)
-    }
-
     /// Lists up to `limit` disks in the order of their keys. A page can be short or empty without being the last.
     pub async fn list_disks(&self, after: Option<&DiskName>, limit: usize) -> Result<DiskPage> {
         self.find_disks(DiskFilter::default(), after, limit).await
@@ -157,57 +144,35 @@ impl Catalog {
 
     /// Like [`Self::list_disks`] for the disks that match `filter`.
     pub async fn find_disks(&self, filter: DiskFilter<'_>, after: Option<&DiskName>, limit: usize) -> Result<DiskPage> {
-        let (requester, limit) = (Class::Control.into(), limit.clamp(1, MAX_KEYS_PER_REQUEST));
-        let batch_size = if filter.predicate.is_some() { MAX_KEYS_PER_REQUEST } else { limit.max(MIN_HEADS_PER_BATCH) };
-        let mut cursor = after.map(HeadCursor::from_last_name).unwrap_or_default().with_name_prefix(filter.name_prefix);
-        let (mut disks, reads) = (Vec::<DiskInfo>::new(), DescriptorReads::default());
-        // A later LIST may return more incarnations of `last_name`, but none of `completed_name`.
-        let (mut last_name, mut completed_name, mut last_live_name) = (None, None, None);
-        let (mut list_count, start, mut damaged_names) = (0, Instant::now(), BTreeSet::new());
-        let next_after = loop {
-            let (page, next_cursor) = self.heads.list_page(requester, cursor).await;
-            // `list_page` lists the keys twice.
-            list_count += 2;
-            let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
-            let mut batches = candidates.chunks(batch_size);
-            while disks.len() < limit
-                && let Some(batch) = batches.next()
-            {
-                let read_disk = async |listed: &ListedHead| match self
-                    .heads
-                    .commit_if_linked(requester, self.read_listed_head(requester, listed).await?)
-                    .await?
-                {
-                    stored if stored.head.state == DiskState::Live => self.describe_head(stored, &reads).await,
-                    _ => Ok(None),
-                };
-                let results = join_all(batch.iter().map(|listed| read_disk(listed))).await;
-                for (listed, result) in batch.iter().zip(results) {
-                    if let Some(info) = skip_damaged(result, &listed.key.name, &mut damaged_names)?.flatten() {
-                        last_live_name = Some(info.name.clone());
-                        disks.extend(Some(info).filter(|info| filter.predicate.is_none_or(|is_match| is_match(info))));
-                    }
-                }
-            }
-            if next_cursor.is_none() && batches.len() == 0 && disks.len() <= limit {
-                break None;
-            } else if disks.len() >= limit {
-                disks.truncate(limit);
-                break disks.last().map(|info| info.name.clone());
-            }
-            for ListedHead { key, .. } in page {
-                if last_name.as_ref() != Some(&key.name) {
-                    completed_name = last_name.replace(key.name);
-                }
-            }
-            if (list_count >= MAX_LISTS_PER_PAGE || start.elapsed() >= MAX_PAGE_DURATION) && completed_name.is_some() {
-                // A live head is the last incarnation of its name.
-                break if last_live_name == last_name { last_name } else { completed_name };
-            }
-            let Some(next_cursor) = next_cursor else { break None };
-            cursor = next_cursor;
+        let mut listing = PageBuilder::new(self, filter, limit.clamp(1, MAX_KEYS_PER_REQUEST));
+        let next_after = match filter.host_name.filter(|_| self.index.is_complete()) {
+            Some(host_name) => listing.add_disks_of_host(host_name, after).await?,
+            None => listing.add_disks_in_order(after).await?,
         };
-        Ok(DiskPage { disks, damaged_names, next_after })
+        Ok(listing.finish(next_after))
+    }
+
+    /// Passes the names that start with `name_prefix` to `consume`, in batches and in no particular order, and reads almost
+    /// no head. They include those of unfinished creations, and a name can be repeated.
+    pub async fn scan_names<F: Future<Output = ()>>(
+        &self,
+        name_prefix: &str,
+        consume: impl Fn(Vec<DiskName>) -> F,
+    ) -> Result<()> {
+        let process_page = async |range: KeyRange| {
+            let (page, uncertain_keys) = self.index.list_undeleted_page(REQUESTER, range).await;
+            let is_deleted = async |key| match self.heads.read_head(REQUESTER, key).await {
+                Ok(stored) => Ok(stored.is_some_and(|stored| stored.head.state.is_name_free()).then_some(key)),
+                Err(EngineError::Damaged(_)) => Ok(None),
+                Err(error) => Err(error),
+            };
+            let deleted_keys = try_join_all(uncertain_keys.iter().map(&is_deleted)).await?;
+            let deleted_keys = BTreeSet::from_iter(deleted_keys.into_iter().flatten());
+            consume(page.keys.iter().filter(|key| !deleted_keys.contains(key)).map(|key| key.name.clone()).collect())
+                .await;
+            Ok(page)
+        };
+        scan_pages(KeyRange::from_prefix(name_prefix), CONCURRENT_PAGE_COUNT, &process_page).await
     }
 
     /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.
@@ -217,33 +182,30 @@ impl Catalog {
 
     /// Like [`Self::list_deleted_disks`] for the names that start with `name_prefix`.
     pub async fn find_deleted_disks(&self, name_prefix: &str, after: Option<&DiskKey>) -> Result<DeletedDiskPage> {
-        let requester = Class::Control.into();
-        let cursor = after.map(HeadCursor::from_last_key).unwrap_or_default().with_name_prefix(name_prefix);
-        let (mut page, mut next_cursor) = (Vec::new(), Some(cursor));
-        while let Some(cursor) = next_cursor.take_if(|_| page.is_empty()) {
-            (page, next_cursor) = self.heads.list_page(requester, cursor).await;
-        }
-        let candidates: Vec<_> = page.iter().filter(|listed| !listed.is_final_tombstone).collect();
+        let range = KeyRange { after: after.cloned(), ..KeyRange::from_prefix(name_prefix) };
+        let page = self.index.list_page(REQUESTER, IndexKind::Deleted, &range, MAX_KEYS_PER_REQUEST).await;
         let (mut disks, mut damaged_names) = (Vec::new(), BTreeSet::new());
-        let results = join_all(candidates.iter().map(|listed| self.read_listed_head(requester, listed))).await;
-        for (listed, result) in candidates.iter().zip(results) {
-            let Some(stored) = skip_damaged(result, &listed.key.name, &mut damaged_names)? else { continue };
-            let (key, Head { id, size, deleted_at, state, .. }) = (stored.key.clone(), &stored.head);
-            let snapshot_count = stored.head.count_named_snapshots();
-            let info = DeletedDiskInfo {
-                name: key.name.clone(),
-                id: *id,
-                version: DiskVersion::new(&key, &stored.head),
-                size: *size,
-                snapshot_count,
-                deleted_at: *deleted_at,
-            };
-            if *state == DiskState::SoftDeleted {
-                let result = self.heads.follow_destinations(requester, stored).await;
-                let current = skip_damaged(result, &key.name, &mut damaged_names)?;
-                disks.extend(current.filter(|current| current.key == key).map(|_| info));
-            }
+        let results = join_all(page.keys.iter().map(|key| self.describe_deleted_disk(key))).await;
+        for (key, result) in page.keys.iter().zip(results) {
+            disks.extend(skip_damaged(result, &key.name, &mut damaged_names)?.flatten());
         }
-        Ok(DeletedDiskPage { disks, damaged_names, next_after: next_cursor.and(page.pop()).map(|listed| listed.key) })
+        Ok(DeletedDiskPage { disks, damaged_names, next_after: page.next_after })
+    }
+
+    /// Returns `None` unless the head at `key` is that of a retained disk.
+    async fn describe_deleted_disk(&self, key: &DiskKey) -> Result<Option<DeletedDiskInfo>> {
+        let stored = self.heads.read_existing_head(REQUESTER, key).await?;
+        if stored.head.state != DiskState::SoftDeleted {
+            return Ok(None);
+        }
+        let StoredHead { key: current_key, head, .. } = self.heads.follow_destinations(REQUESTER, stored).await?;
+        Ok((current_key == *key).then(|| DeletedDiskInfo {
+            name: key.name.clone(),
+            id: head.id,
+            version: DiskVersion::new(key, &head),
+            size: head.size,
+            snapshot_count: head.count_named_snapshots(),
+            deleted_at: head.deleted_at,
+        }))
     }
 }

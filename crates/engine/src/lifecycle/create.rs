@@ -1,9 +1,11 @@
 //! Taking a name for a new head: an empty disk, an import, or the reservation of a fork or an undelete.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select};
 use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
 use wakedisk_store::{Class, Environment};
@@ -16,7 +18,7 @@ use crate::gc::Collector;
 use crate::protocol;
 use crate::protocol::head::Attachment;
 use crate::util::name_locks::NameLocks;
-use crate::util::request_scope::run_until_request_end;
+use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// About the time that the request which has cancelled a reservation needs to commit its own.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -52,7 +54,7 @@ pub(crate) struct HeadCreator {
     environment: Arc<dyn Environment>,
     heads: Arc<HeadStore>,
     collector: Arc<Collector>,
-    /// Keeps this host's forks and undeletes to one name from cancelling one another. Taken before a disk's name lock.
+    /// Keeps this host's creations, forks and undeletes of one name from cancelling one another. Taken before a disk's name lock.
     pub(super) reservation_locks: NameLocks,
 }
 
@@ -87,14 +89,50 @@ impl HeadCreator {
         }
     }
 
+    /// Reserves `name`, and commits an empty disk once the index has it. Returns its first live version, which
+    /// only describes the disk, or else the live head that has the name; and whether the disk is new.
+    async fn create_live_head(&self, name: &DiskName, size: u64, labels: Labels) -> Result<(StoredHead, bool)> {
+        let _guard = run_until_request_end(self.reservation_locks.lock_name(name)).await?;
+        let build_reservation = || protocol::head::reserve_fork(self.build_empty_head(size));
+        let attempt = || async {
+            check_request_scope(&*self.environment)?;
+            let stored = match self.reserve_unused_name(name, build_reservation()).await? {
+                Some(stored) => stored,
+                None => {
+                    let reservation = build_reservation();
+                    let (disk_id, stored) = (reservation.id, self.claim_name(name, reservation).await?);
+                    if stored.head.id != disk_id {
+                        return Ok(Some((stored, false)));
+                    }
+                    stored
+                }
+            };
+            if stored.head.state != DiskState::Creating {
+                return Ok(None);
+            }
+            let mut head = stored.head.clone();
+            protocol::head::commit_empty_disk(&mut head);
+            protocol::head::set_labels(&mut head, labels.clone());
+            let current = self.heads.swap_head(Class::Control.into(), &stored, head.clone()).await?.into_current();
+            let is_committed = current.head.id == head.id && !current.head.was_never_live;
+            Ok(is_committed.then(|| (restore_first_version(current, head), true)))
+        };
+        self.repeat_attempt(|| attempt().boxed()).await
+    }
+
     /// Creates `reservation` as the first incarnation of `name`, in one round trip. Returns `None` if the name has been
     /// used, and the disk id of `reservation` must then not be used again.
     pub(super) async fn reserve_unused_name(&self, name: &DiskName, reservation: Head) -> Result<Option<StoredHead>> {
         let (requester, disk_id) = (Class::Control.into(), reservation.id);
-        let (write, is_newest) = futures::join!(
-            self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, reservation),
-            self.heads.is_first_incarnation_newest(requester, name)
-        );
+        let write =
+            pin!(self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, reservation));
+        let listing = pin!(self.heads.is_first_incarnation_newest(requester, name));
+        let (write, is_newest) = match select(write, listing).await {
+            Either::Left((write, listing)) => (write, listing.await),
+            Either::Right((true, write)) => (write.await, true),
+            // The PUT fails, or leaves what a crash would. A later incarnation does not wait for the first.
+            Either::Right((false, _)) => return Ok(None),
+        };
         let stored = match write {
             // A later incarnation does not depend on the first.
             Err(EngineError::Damaged(_)) => return Ok(None),
@@ -144,11 +182,9 @@ impl DiskManager {
     pub async fn create_labelled_disk(&self, name: &DiskName, size: u64, labels: Labels) -> Result<Creation> {
         check_disk_size(size)?;
         check_labels(&labels)?;
-        let mut head = self.creator.build_empty_head(size);
-        protocol::head::set_labels(&mut head, labels);
-        let stored = self.creator.claim_name(name, head.clone()).await?;
-        if stored.head.id == head.id {
-            return Ok(Creation { disk: DiskInfo::from(&restore_first_version(stored, head)), already_existed: false });
+        let (stored, is_new) = self.creator.create_live_head(name, size, labels).await?;
+        if is_new {
+            return Ok(Creation { disk: DiskInfo::from(&stored), already_existed: false });
         } else if stored.head.size != size {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));

@@ -3,17 +3,21 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::{DiskKey, DiskState, Features, Head, LogDescriptor, LogState};
-use wakedisk_store::Class;
+use tokio::sync::Semaphore;
+use wakedisk_format::{DiskState, Features, Head, LogDescriptor, LogState};
+use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
-use crate::bucket::FormatStage;
+use crate::bucket::{AuditedKey, FormatStage, KeyRange, PinStore, StoredHead, scan_pages};
 use crate::error::{EngineError, Result};
+use crate::util::reread::read_until_confirmed;
 
-const CONCURRENT_HEAD_COUNT: usize = 128;
+const REQUESTER: Requester = Requester { class: Class::Scan, owner: 1 };
+const CONCURRENT_PAGE_COUNT: usize = 16;
+const CONCURRENT_HEAD_COUNT: usize = 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than the detection and takeover of a host that has just crashed.
 const HOST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,7 +26,7 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct FinalizeReport {
     /// The bucket was finalized before this call, so nothing was examined.
     pub was_finalized: bool,
-    /// The heads to examine, including those of deleted disks.
+    /// The heads listed so far, including those of deleted disks.
     pub disk_count: u64,
     pub examined_disk_count: u64,
     /// Heads that cannot be read. No release can use them, so they do not hold the finalization up.
@@ -50,31 +54,45 @@ impl Finalizer<'_> {
         gate.advance_stage(FormatStage::Finalized).await
     }
 
+    /// Rule `MigrateBeforeUse`.
     async fn run_migrations(&self) -> Result<()> {
-        let disk_keys = self.manager.heads.list_confirmed_heads(Class::Control.into()).await?;
-        self.report.lock().disk_count = disk_keys.len() as u64;
-        let migrations = stream::iter(disk_keys).map(|key| self.migrate_disk(key));
-        migrations.buffer_unordered(CONCURRENT_HEAD_COUNT).try_collect().await
+        let permits = &Semaphore::new(CONCURRENT_HEAD_COUNT);
+        let migrate_disk = async |row: &AuditedKey| {
+            let _permit = permits.acquire().await;
+            self.migrate_disk(row).boxed().await
+        };
+        let migrate_page = async |range: KeyRange| {
+            let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range).await;
+            rows.retain(AuditedKey::needs_read);
+            self.report.lock().disk_count += rows.len() as u64;
+            try_join_all(rows.iter().map(&migrate_disk)).await.map(|_| page)
+        };
+        scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &migrate_page).await
     }
 
-    async fn migrate_disk(&self, key: DiskKey) -> Result<()> {
-        match self.upgrade_head(&key).await {
+    async fn migrate_disk(&self, row: &AuditedKey) -> Result<()> {
+        let (manager, key) = (self.manager, &row.key);
+        let stored = read_until_confirmed(|| manager.heads.read_existing_head(REQUESTER, key), Result::is_ok).await;
+        let upgrade_disk = async {
+            let head = self.upgrade_head(stored.clone()?).await?;
+            PinStore { store: &manager.store, requester: REQUESTER }.complete_pending_pin(&head).await;
+            Ok(())
+        };
+        match futures::join!(upgrade_disk, manager.index.rebuild_entries(REQUESTER, row, stored.as_ref().ok())).0 {
             Err(error @ EngineError::Damaged(_)) => {
                 tracing::warn!(disk = %key.name, %error, "the finalization skips a damaged disk");
                 self.report.lock().damaged_disk_count += 1;
             }
-            result => self.manager.get_pin_store().complete_pending_pin(&result?).await,
+            result => result?,
         }
         self.report.lock().examined_disk_count += 1;
         Ok(())
     }
 
-    /// Gives the head at `key` version 5, so that a host of 0.4.0 that starts later cannot use the disk.
-    async fn upgrade_head(&self, key: &DiskKey) -> Result<Head> {
-        let (heads, requester) = (&self.manager.heads, Class::Control.into());
-        let mut stored = heads.read_existing_head(requester, key).await?;
+    /// Gives `stored` version 5, so that a host of 0.4.0 that starts later cannot use the disk.
+    async fn upgrade_head(&self, mut stored: StoredHead) -> Result<Head> {
         while !stored.is_format_5 && !stored.head.is_final_tombstone() && !self.has_writer(&stored.head).await? {
-            stored = heads.rewrite_head(requester, &stored).await?.into_current();
+            stored = self.manager.heads.rewrite_head(REQUESTER, &stored).await?.into_current();
         }
         Ok(stored.head)
     }

@@ -132,6 +132,7 @@ impl ForkCreation {
         let lock = manager.creator.reservation_locks.lock_name(&self.specification.name);
         let guard = run_until_request_end(lock).await?;
         let create = async move {
+            let _entry = self.is_woken.then(|| self.manager.prepare_wake(&self.specification.name));
             match self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await {
                 Err(error) => self.find_earlier_fork(error).await,
                 result => result,

@@ -8,7 +8,7 @@ use wakedisk_format::{DiskKey, DiskName, Head, Holder, LogDescriptor, LogId};
 use wakedisk_store::{Class, ETag, Object};
 
 use super::DiskManager;
-use crate::bucket::{HeadStore, HeadWrite, StoredHead};
+use crate::bucket::{HeadStore, HeadWrite, HolderEntryGuard, StoredHead};
 use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::log::Log;
@@ -33,6 +33,7 @@ impl ReceivingLog {
 pub struct HandoverTarget {
     holder: Holder,
     next_number: Arc<AtomicU64>,
+    _entries: Arc<[HolderEntryGuard]>,
 }
 
 /// The version of a head that a hand-over wrote, which saves the successor a read.
@@ -66,10 +67,14 @@ impl DiskManager {
             self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
         // The log's own numbers count from 1, and another target may have the same log.
         let first_number = (1 << 62) + (self.environment.generate_random() >> 2);
-        Ok(HandoverTarget {
-            holder: Holder { log_id, host_name, api_url, number: 0 },
-            next_number: Arc::new(first_number.into()),
-        })
+        let holder = Holder { log_id, host_name, api_url, number: 0 };
+        // The guests pause for the swaps, which would otherwise wait for these writes.
+        let prepare_entry = |disk: Arc<Disk>| self.heads.index_writer.prepare_handover_entry(&holder, disk.name());
+        let entries: Arc<[_]> = self.disks.get_all().into_iter().map(prepare_entry).collect();
+        for entry in entries.iter() {
+            entry.wait_until_written().await;
+        }
+        Ok(HandoverTarget { holder, next_number: Arc::new(first_number.into()), _entries: entries })
     }
 
     /// Waits for the checkpoints of `disk` that are running or queued, which would delay [`Self::hand_over_disk`].
@@ -84,6 +89,7 @@ impl DiskManager {
         let handover = self.run_exclusively(name, async move |manager, name| {
             let lost = EngineError::Fenced(format!("disk {name} is no longer held by this host"));
             let Some(disk) = manager.get_open_disk(&name) else { return Err(lost) };
+            let _entry = manager.heads.index_writer.prepare_handover_entry(&holder, &name);
             let (log_id, attachment) =
                 (holder.log_id, Attachment { id: disk.attachment_id(), ..manager.generate_attachment() });
             let transition =
@@ -116,6 +122,8 @@ impl DiskManager {
             let (attachment, mut log) = (Attachment::from(&stored.head), log);
             if stored.head.holder.is_none() {
                 log.mark_sealed();
+            } else {
+                manager.heads.index_writer.adopt_holder_entry(&log.get_holder(), &key);
             }
             loop {
                 let is_expected = Attachment::from(&stored.head) == attachment && is_adoptable(&stored.head, log.id);

@@ -9,6 +9,7 @@ mod export;
 mod finalize;
 mod fork;
 mod handover;
+mod holder_sweep;
 mod hosts;
 mod import;
 mod interruption;
@@ -35,6 +36,7 @@ pub use self::finalize::FinalizeReport;
 pub(crate) use self::finalize::Finalizer;
 pub use self::fork::{ForkSpecification, InheritedSnapshot};
 pub use self::handover::{HandoverTarget, MovedHead, ReceivingLog};
+pub(crate) use self::holder_sweep::HolderSweep;
 pub use self::hosts::{HostInfo, TakeoverInfo};
 pub use self::import::Import;
 pub use self::labels::check_labels;
@@ -42,7 +44,7 @@ pub use self::lost_log::{FlushLoss, TakeoverState};
 pub use self::snapshots::SnapshotInfo;
 pub use self::usage::{ContentUsage, DiskUsage};
 pub use self::wake::WakeMode;
-use crate::bucket::{DescriptorStore, FormatGate, HeadStore};
+use crate::bucket::{DescriptorStore, FormatGate, HeadIndex, HeadStore, HolderEntryGuard};
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, Disk, DiskInfo, DiskServices, OpenDisks};
 use crate::error::Result;
@@ -67,6 +69,7 @@ pub struct DiskManager {
     pub(crate) store: Arc<Store>,
     pub(crate) gate: Arc<FormatGate>,
     pub(crate) heads: Arc<HeadStore>,
+    pub(crate) index: Arc<HeadIndex>,
     pub(crate) descriptors: Arc<DescriptorStore>,
     pub(crate) packs: Arc<PackStore>,
     pub(crate) logs: Arc<OwnLogs>,
@@ -124,6 +127,11 @@ impl DiskManager {
             disk.close_after_purge().await;
         }
         Ok(())
+    }
+
+    /// Starts the write that a wake of `name` must await before its swap.
+    fn prepare_wake(&self, name: &DiskName) -> Option<HolderEntryGuard> {
+        Some(self.heads.index_writer.prepare_holder_entry(&self.logs.get_newest()?.get_holder(), name))
     }
 
     fn to_arc(&self) -> Arc<Self> {

@@ -188,6 +188,7 @@ impl DiskManager {
         if let Some(disk) = self.confirm_open_disk(name, expected_version).await? {
             return Ok(disk);
         }
+        let _entry = self.prepare_wake(name);
         let policy = InterruptionPolicy::DiscardWrites;
         let options = ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..policy.into() };
         // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.

@@ -74,6 +74,13 @@ pub(crate) fn find_interrupted_attachment(head: &Head) -> Option<LastHolder> {
     (last.reason == ReleaseReason::Takeover && last.attachment_id == head.attachment_id).then_some(last)
 }
 
+/// Returns who holds the live `head` or has suspended it, or else from whom it was taken over.
+pub(crate) fn get_responsible_holder(head: &Head) -> Option<&Holder> {
+    let last = head.last_holder.as_ref().filter(|last| last.reason == ReleaseReason::Takeover);
+    let holder = head.holder.as_ref().or(head.suspended_by.as_ref()).or(last.map(|last| &last.holder));
+    holder.filter(|_| head.state == DiskState::Live)
+}
+
 /// Rule `RecheckHolder`.
 pub(crate) fn is_held_by(head: &Head, log_id: LogId) -> bool {
     head.holder.as_ref().is_some_and(|holder| holder.log_id == log_id)
@@ -117,6 +124,12 @@ pub(crate) fn commit_fork(head: &mut Head, parent: Parent, snapshot: &Snapshot) 
     (head.state, head.size, head.manifest) = (DiskState::Live, snapshot.size, snapshot.manifest.clone());
     (head.parent, head.parent_snapshot_name) = (Some(parent), snapshot.name.clone());
     head.inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: head.generation, id });
+}
+
+/// Commits the result of [`reserve_fork`] as a disk without a parent.
+pub(crate) fn commit_empty_disk(head: &mut Head) {
+    assert_eq!(head.reservation.take(), Some(Reservation::Fork), "disk {} is not reserved", head.id);
+    head.state = DiskState::Live;
 }
 
 /// Is combined with [`commit_fork`]. The caller has pinned and confirmed the parent's snapshot with each manifest.

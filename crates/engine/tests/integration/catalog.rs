@@ -6,6 +6,7 @@ use wakedisk_format::{DiskKey, Head, keys};
 use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_unfinalized_cluster;
 
 fn format_head_key(name: &str, incarnation: u32) -> String {
     keys::format_head_key(&DiskKey { name: parse_name(name), incarnation })
@@ -74,7 +75,7 @@ async fn ignores_and_keeps_a_cluster_that_is_nested_under_any_prefix() {
 
 #[tokio::test(start_paused = true)]
 async fn bounds_the_requests_of_a_page_behind_many_tombstones() {
-    let cluster = Cluster::default();
+    let cluster = create_unfinalized_cluster();
     let host = cluster.start_host().await;
     for index in 0..12_000 {
         let key = format_head_key(&format!("disk-{index:05}"), 0);
@@ -90,7 +91,7 @@ async fn bounds_the_requests_of_a_page_behind_many_tombstones() {
         loop {
             let requests = host.record_requests();
             let page = host.engine.catalog.list_disks(after.as_ref(), limit).await.unwrap();
-            let is_listing = |(method, key): &&(Method, String)| *method == Method::List && key.starts_with("heads/");
+            let is_listing = |(method, key): &&(Method, String)| *method == Method::List && key == "heads/";
             assert!((1..=4).contains(&requests.lock().iter().filter(is_listing).count()), "limit={limit}");
             assert!(page.disks.len() <= limit);
             names.extend(page.disks.iter().map(|disk| disk.name.to_string()));

@@ -32,8 +32,11 @@ async fn listings_skip_a_damaged_head() {
     flip_bit(&cluster, "heads/damaged/00000000");
     assert_eq!(list_names(&host).await, ["intact"]);
     assert_eq!(host.engine.catalog.list_disks(None, 100).await.unwrap().damaged_names, [parse_name("damaged")].into());
+    host.create_filled_disk("damaged-deleted", 1).await;
+    host.engine.soft_delete_disk(&parse_name("damaged-deleted")).await.unwrap();
+    flip_bit(&cluster, "heads/damaged-deleted/00000000");
     let page = host.engine.catalog.list_deleted_disks(None).await.unwrap();
-    assert_eq!((page.disks.len(), page.damaged_names), (1, [parse_name("damaged")].into()));
+    assert_eq!((page.disks.len(), page.damaged_names), (1, [parse_name("damaged-deleted")].into()));
 }
 
 #[tokio::test(start_paused = true)]

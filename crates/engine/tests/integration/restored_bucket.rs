@@ -302,8 +302,11 @@ async fn compaction_finishes_although_heartbeats_fail_during_each_upload() {
         let image = create_sparse_disk(&host, has_snapshot).await;
         let old_keys = cluster.store.list_keys("packs/");
         interrupt_heartbeats_on_puts(&host, "packs/", Fault::DelayResponse(Duration::from_secs(1)));
-        let report = timeout(Duration::from_secs(600), host.collect_garbage()).await.expect("GC did not return");
-        assert!(report.moved_bytes > 0, "has_snapshot={has_snapshot}");
+        let old_bytes = cluster.get_pack_bytes();
+        timeout(Duration::from_secs(600), host.collect_garbage()).await.expect("GC did not return");
+        // `moved_bytes` omits a swap that took effect although a gap abandoned it.
+        let has_new_pack = cluster.store.list_keys("packs/").iter().any(|key| !old_keys.contains(key));
+        assert!(has_new_pack && cluster.get_pack_bytes() < old_bytes, "has_snapshot={has_snapshot}");
         assert!(old_keys.iter().any(|key| cluster.store.get_object(key).is_none()), "has_snapshot={has_snapshot}");
         host.connection.clear_interceptor();
         assert_eq!(host.check_disks().await.problems, [""; 0]);

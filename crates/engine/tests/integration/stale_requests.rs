@@ -108,7 +108,7 @@ async fn wake_that_ended_an_attachment_is_not_reported_as_refused() {
     let take_over = async {
         sleep_seconds(60).await;
         assert!(stale.heal_during(stale.disk.flush()).await.is_err());
-        stale.peer.wake_disk("disk").await;
+        stale.peer.engine.wake_disk(&parse_name("disk"), WakeMode::Force).await.unwrap();
         waker.connection.clear_interceptor();
     };
     let name = parse_name("disk");

@@ -142,7 +142,7 @@ async fn drain_earlier_processes(
     };
     let (mut results, mut after) = (Vec::new(), None);
     loop {
-        let filter = DiskFilter { predicate: Some(&is_own_disk), ..DiskFilter::default() };
+        let filter = DiskFilter { name_prefix: "", host_name: Some(&daemon.name), predicate: Some(&is_own_disk) };
         let page = daemon.engine.catalog.find_disks(filter, after.as_ref(), MAX_PAGE_SIZE).await?;
         for name in &page.damaged_names {
             tracing::warn!(disk = %name, "the drain skips a damaged head");

@@ -64,7 +64,8 @@ async fn list_disks(
     };
     let predicate = |info: &DiskInfo| matches_query(info, &query);
     let has_predicate = query.host.is_some() || query.state.is_some() || !query.labels.is_empty();
-    let filter = DiskFilter { name_prefix, predicate: has_predicate.then_some(&predicate) };
+    let filter =
+        DiskFilter { name_prefix, host_name: query.host.as_deref(), predicate: has_predicate.then_some(&predicate) };
     let page = daemon.run_query(daemon.engine.catalog.find_disks(filter, after.as_ref(), limit)).await?;
     let next_after = page.next_after.as_ref().map(DiskName::to_string);
     let damaged_names = page.damaged_names.iter().map(ToString::to_string).collect();

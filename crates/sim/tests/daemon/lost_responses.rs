@@ -10,7 +10,7 @@ use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
 use crate::sleeps::{DATA, create_limited_disk, get_error_kind, run_at_step, start_fast_hosts};
 
-/// Runs `request`, and loses the response to the first PUT of `host` below `key_prefix`, or to the commit of `fork`. Holds the later requests for
+/// Runs `request`, and loses the response to the first PUT of `host` below `key_prefix`, or to the commit of the disk that it names. Holds the later requests for
 /// those keys until `rival` has run.
 async fn run_with_lost_response<T>(
     host: &Host,
@@ -20,7 +20,7 @@ async fn run_with_lost_response<T>(
 ) -> T {
     let (sent, gate) = (CancellationToken::new(), CancellationToken::new());
     let (shared_sent, fault) = (sent.clone(), Fault::Hold(gate.clone()));
-    let mut has_reservation = key_prefix == "heads/fork/";
+    let mut has_reservation = ["heads/fork/", "heads/disk/"].contains(&key_prefix);
     host.connection.set_interceptor(move |request| {
         if !request.key.starts_with(key_prefix) {
             return None;
@@ -106,7 +106,7 @@ async fn create_succeeds_although_its_disk_has_changed() {
             }
         };
         let request = host.client.create_disk("disk", DISK_SIZE);
-        let creation = run_with_lost_response(&host, "heads/", request, change_disk).await.unwrap();
+        let creation = run_with_lost_response(&host, "heads/disk/", request, change_disk).await.unwrap();
         assert_eq!((creation.disk.size, creation.already_existed), (DISK_SIZE, false));
     }
 }

@@ -4,7 +4,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
     CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, RecoveryOutcome,
-    StoredObject, decode_object, encode_object, keys,
+    decode_object, encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Zones};
 
@@ -117,22 +117,25 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
     host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
     host.delete_disk("deleted").await;
     host.collect_garbage().await;
-    let [marker_key, head_key] = &cluster.store.list_keys("heads/deleted/")[..] else {
-        panic!("expected a marker and a head")
-    };
-    // A crash before the marker was written.
-    cluster.store.set_object(marker_key, None);
+    let requests = host.record_requests();
+    host.engine.catalog.list_disks(None, 100).await.unwrap();
+    assert!(!requests.lock().contains(&(Method::Get, "heads/reused/00000000".to_owned())));
+    sleep_seconds(120).await;
+    host.engine.finalize_bucket(&Default::default()).await.unwrap();
+    host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+    host.delete_disk("deleted").await;
     host.collect_garbage().await;
+    let head_key = "heads/deleted/00000001";
 
     let requests = host.record_requests();
     host.engine.catalog.list_disks(None, 100).await.unwrap();
-    for (key, version) in [("heads/reused/00000000", 1), (head_key, Head::VERSION)] {
+    for (key, version) in [("heads/reused/00000000", 1), (head_key, 5)] {
         let object = cluster.store.get_object(key).unwrap();
         assert!(object[0] == version && Head::decode(key, &object).unwrap().is_final_tombstone(), "key={key}");
         assert!(!requests.lock().contains(&(Method::Get, key.to_owned())), "key={key}");
     }
 
-    // The marker of a tombstone that was lost does not hide the next head at its key.
+    // A tombstone that was lost does not hide the next head at its key.
     cluster.store.set_object(head_key, None);
     host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
     assert!(host.engine.catalog.list_disks(None, 100).await.unwrap().disks.iter().any(|disk| disk.name == name));

@@ -5,6 +5,8 @@ mod abandonment;
 mod detection;
 mod eviction;
 mod flushes;
+mod head_index;
+mod holder_index;
 mod interim;
 mod leases;
 mod lost_forks;

@@ -9,6 +9,7 @@ use super::script::*;
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
 
 const SOURCE_KEY: &str = "heads/disk/00000000";
+const HEAD_PUT_OF_NEW: Matcher = |request| HEAD_PUT(request) && request.key.starts_with("heads/new/");
 /// The number of PUTs after which an undelete has taken each step.
 const RESERVED: usize = 1;
 const LINKED: usize = 2;
@@ -145,13 +146,12 @@ async fn repetition_does_not_link_a_reservation_that_is_being_cancelled() {
     let (cluster, host, image) = create_deleted_disk().await;
     crash_undelete(&cluster, RESERVED).await;
     let (creator, name) = (cluster.start_host().await, parse_name("new"));
-    let (cancellation, next_put) = (creator.hold_requests(Method::Put, "heads/new/"), Gate::default());
+    let (cancellation, next_put) = (Gate::default(), Gate::default());
+    // The first PUT tries the name as an unused one.
+    set_script(&creator, [hold_after(HEAD_PUT_OF_NEW, 1, &cancellation)]);
     let repeat_undelete = async {
         cancellation.wait_until_reached().await;
-        set_script(
-            &host,
-            [hold_after(|request| HEAD_PUT(request) && request.key.starts_with("heads/new/"), 0, &next_put)],
-        );
+        set_script(&host, [hold_after(HEAD_PUT_OF_NEW, 0, &next_put)]);
         let continue_cancellation = async {
             next_put.wait_until_reached().await;
             cancellation.open();
@@ -176,7 +176,8 @@ async fn keeps_a_reservation_while_its_source_is_lost() {
         cluster.store.set_object(SOURCE_KEY, None);
         assert_eq!(host.run_collection(Default::default()).await.error_count, 1);
         assert!(matches!(host.engine.create_disk(&name, DISK_SIZE).await, Err(EngineError::Damaged(_))));
-        assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().damaged_names, [name.clone()].into());
+        let damaged_names = host.engine.catalog.list_disks(None, 10).await.unwrap().damaged_names;
+        assert_eq!(damaged_names, [parse_name("disk"), name.clone()].into());
         assert!(host.check_disks().await.problems[0].contains(SOURCE_KEY));
         if is_restored {
             cluster.store.set_object(SOURCE_KEY, source);

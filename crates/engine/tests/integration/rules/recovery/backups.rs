@@ -228,7 +228,11 @@ async fn copy_that_reads_the_slots_last_equals_the_bucket_of_an_unacknowledged_f
     let mut buckets = Vec::new();
     for is_acknowledged in [true, false] {
         let scenario = Scenario::start().await;
-        let store = &scenario.cluster.store;
+        let (store, descriptor) = (&scenario.cluster.store, scenario.get_descriptor_bytes());
+        // No heartbeat may fall within the flush's timeout.
+        while scenario.get_descriptor_bytes() == descriptor {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         scenario.disk.write(0, generate_block(1)).await.unwrap();
         if !is_acknowledged {
             set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);

@@ -1,0 +1,144 @@
+//! Lists `heads/` itself, which grows with every name ever used. It serves a bucket that has no indexes yet, their checks,
+//! and repairs that must rule out the existence of a head.
+
+use std::collections::BTreeSet;
+
+use futures::{Stream, StreamExt, stream};
+use wakedisk_format::{DiskKey, DiskName, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, keys};
+use wakedisk_store::{Class, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
+
+use super::heads::get_next_key;
+use super::listing::{list_confirmed_page, list_merged_page};
+use super::omitted_heads::add_omitted_heads;
+use super::{HeadStore, KeyRange};
+use crate::error::Result;
+
+/// What a listing shows of a head.
+pub(crate) struct ListedHead {
+    pub key: DiskKey,
+    pub etag: ETag,
+    /// Not set for every final tombstone. A marker also sets it for a head that is `Moved`, and for a tombstone that has a
+    /// successor and no packs.
+    pub is_final_tombstone: bool,
+}
+
+/// A position in the listing of all heads. The default is its start.
+#[derive(Default)]
+pub(crate) struct HeadCursor {
+    /// Only the names that start with it are listed.
+    name_prefix: String,
+    last_key: Option<String>,
+    /// The listed markers of final tombstones whose heads are still to come.
+    marker_keys: BTreeSet<String>,
+    /// The keys of heads that are still to come and probably exist. See [`add_omitted_heads`].
+    expected_keys: BTreeSet<String>,
+    /// A name that may have heads after `last_key`, and whose incarnation markers this cursor has not seen.
+    resumed_name: Option<DiskName>,
+}
+
+impl HeadCursor {
+    pub fn from_last_key(key: &DiskKey) -> Self {
+        let resumed_name = get_next_key(key).map(|key| key.name);
+        Self { last_key: Some(keys::format_head_key(key)), resumed_name, ..Self::default() }
+    }
+
+    /// Returns the heads in `page`, which follows this position, and the position after it unless it is the last.
+    fn advance(self, page: ListPage) -> (Vec<ListedHead>, Option<Self>) {
+        let Self { name_prefix, last_key, mut marker_keys, expected_keys, resumed_name } = self;
+        let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
+        let mut heads = Vec::new();
+        for ListedObject { key: object_key, size, etag, .. } in page.objects {
+            if let Some(key) = keys::parse_head_key(&object_key) {
+                let is_final_tombstone = [FORMAT_1_FINAL_TOMBSTONE_SIZE, Head::FINAL_TOMBSTONE_SIZE].contains(&size)
+                    || marker_keys.remove(&keys::format_final_marker_key(&key, &etag.0));
+                heads.push(ListedHead { key, etag, is_final_tombstone });
+            } else if object_key.contains(keys::FINAL_MARKER_INFIX) {
+                marker_keys.insert(object_key);
+            }
+        }
+        (heads, page.is_truncated.then_some(Self { name_prefix, last_key, marker_keys, expected_keys, resumed_name }))
+    }
+}
+
+impl HeadStore {
+    /// Sends three LISTs. Returns the heads after `cursor`, and the next page's cursor unless this page is the last.
+    pub async fn list_page(
+        &self,
+        requester: Requester,
+        mut cursor: HeadCursor,
+    ) -> (Vec<ListedHead>, Option<HeadCursor>) {
+        let prefix = format!("{}{}", keys::HEADS_PREFIX, cursor.name_prefix);
+        if let Some(name) = cursor.resumed_name.take()
+            && let Ok(disk_keys) = self.list_incarnations(requester, &name).await
+        {
+            cursor.expected_keys.extend(disk_keys.iter().map(keys::format_head_key));
+        }
+        let after = cursor.last_key.as_deref();
+        let mut page = list_merged_page(&self.store, requester, &prefix, after, MAX_KEYS_PER_REQUEST).await;
+        add_omitted_heads(&self.store, requester, &prefix, after, &mut page, &mut cursor.expected_keys).await;
+        cursor.advance(page)
+    }
+
+    /// Returns the heads in one LIST that starts at `name`. It may omit or corrupt any.
+    pub async fn list_etags(&self, requester: Requester, name: &DiskName) -> Vec<(DiskKey, ETag)> {
+        // '.' precedes '/', and '~' follows every character of a name.
+        let after = format!("{}{name}.~", keys::HEADS_PREFIX);
+        let page = self.store.list_page(requester, keys::HEADS_PREFIX, Some(&after), MAX_KEYS_PER_REQUEST).await;
+        page.objects.into_iter().filter_map(|object| Some((keys::parse_head_key(&object.key)?, object.etag))).collect()
+    }
+
+    /// Returns the first heads in `range`, and the position after them unless they are the last.
+    pub async fn list_range(&self, requester: Requester, range: &KeyRange) -> (Vec<ListedHead>, Option<DiskKey>) {
+        let start = range.after.as_ref().map(HeadCursor::from_last_key).unwrap_or_default();
+        let (mut heads, mut next_cursor) =
+            (Vec::new(), Some(HeadCursor { name_prefix: range.name_prefix.clone(), ..start }));
+        while let Some(cursor) = next_cursor.take_if(|_| heads.is_empty()) {
+            (heads, next_cursor) = self.list_page(requester, cursor).await;
+        }
+        let next_after = next_cursor.and(heads.last()).map(|listed| listed.key.clone());
+        heads.retain(|listed| !range.ends_before(&listed.key));
+        (heads, next_after.filter(|key| range.continues_after(key)))
+    }
+
+    /// Returns the key of every head that is not listed as a final tombstone. A corrupted listing omits none.
+    pub async fn list_confirmed_heads(&self, requester: Requester) -> Result<Vec<DiskKey>> {
+        let (mut next_cursor, mut disk_keys) = (Some(HeadCursor::default()), Vec::new());
+        while let Some(mut cursor) = next_cursor {
+            let (after, limit) = (cursor.last_key.as_deref(), MAX_KEYS_PER_REQUEST);
+            let is_checked = |objects: &[ListedObject], index: usize| {
+                let ListedObject { key, etag, .. } = &objects[index];
+                let marker_key = keys::parse_head_key(key).map(|key| keys::format_final_marker_key(&key, &etag.0));
+                let has_marker = marker_key.is_some_and(|key| objects.iter().any(|object| object.key == key));
+                // The last key positions the next page.
+                index + 1 == objects.len() || !(has_marker || key.contains(keys::FINAL_MARKER_INFIX))
+            };
+            let mut page =
+                list_confirmed_page(&self.store, requester, keys::HEADS_PREFIX, after, limit, is_checked).await?;
+            let expected_keys = &mut cursor.expected_keys;
+            add_omitted_heads(&self.store, requester, keys::HEADS_PREFIX, after, &mut page, expected_keys).await;
+            // Only the keys are confirmed, so no size may mark a final tombstone.
+            page.objects.iter_mut().for_each(|object| object.size = 0);
+            let heads;
+            (heads, next_cursor) = cursor.advance(page);
+            disk_keys.extend(heads.into_iter().filter(|head| !head.is_final_tombstone).map(|head| head.key));
+        }
+        Ok(disk_keys)
+    }
+
+    /// Lists every head, and awaits `wait_between_pages` before each LIST but the first.
+    pub fn stream_heads<F: Future<Output = ()> + Send>(
+        &self,
+        class: Class,
+        wait_between_pages: impl Fn() -> F + Copy + Send,
+    ) -> impl Stream<Item = ListedHead> + Send {
+        let list_page = move |cursor: Option<HeadCursor>| async move {
+            let cursor = cursor?;
+            if cursor.last_key.is_some() {
+                wait_between_pages().await;
+            }
+            let (heads, next_cursor) = self.list_page(class.into(), cursor).await;
+            Some((stream::iter(heads), next_cursor))
+        };
+        stream::unfold(Some(HeadCursor::default()), list_page).flatten()
+    }
+}

@@ -1,0 +1,118 @@
+//! Compares the indexes with the heads themselves, and rebuilds them.
+
+use std::collections::BTreeMap;
+
+use wakedisk_format::keys::IndexKind;
+use wakedisk_format::{DiskKey, DiskState};
+use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
+
+use super::HeadIndex;
+use super::head_writes::get_required_index;
+use crate::bucket::{IndexPage, KeyRange, StoredHead, compare_keys};
+use crate::protocol::head::get_responsible_holder;
+
+/// What the listings of the heads and of both indexes show at one key.
+#[derive(Debug, Clone)]
+pub(crate) struct AuditedKey {
+    pub key: DiskKey,
+    /// False if no head was listed, or one that is known to need no entry.
+    pub is_unfinished: bool,
+    pub listed_indexes: Vec<IndexKind>,
+    /// The next listed incarnation of the name. It is not known for the last key of a page.
+    pub next_key: Option<DiskKey>,
+}
+
+impl AuditedKey {
+    pub fn needs_read(&self) -> bool {
+        self.is_unfinished || !self.listed_indexes.is_empty()
+    }
+}
+
+impl HeadIndex {
+    /// Returns the first keys in `range` that have a head or an entry, also as a page.
+    pub async fn list_audit_page(&self, requester: Requester, range: &KeyRange) -> (Vec<AuditedKey>, IndexPage) {
+        let list_index = |kind| self.list_entry_page(requester, kind, range, MAX_KEYS_PER_REQUEST);
+        let ((heads, heads_end), live, deleted) = futures::join!(
+            self.heads.list_range(requester, range),
+            list_index(IndexKind::Live),
+            list_index(IndexKind::Deleted)
+        );
+        let next_after = [heads_end, live.next_after, deleted.next_after].into_iter().flatten().min_by(compare_keys);
+        let mut rows = BTreeMap::new();
+        let create_row = |key: &DiskKey| AuditedKey {
+            key: key.clone(),
+            is_unfinished: false,
+            listed_indexes: Vec::new(),
+            next_key: None,
+        };
+        for listed in heads {
+            rows.insert(
+                listed.key.clone(),
+                AuditedKey { is_unfinished: !listed.is_final_tombstone, ..create_row(&listed.key) },
+            );
+        }
+        let head_keys = Vec::from_iter(rows.keys().cloned());
+        for (row, next_key) in rows.values_mut().zip(head_keys.into_iter().skip(1)) {
+            row.next_key = Some(next_key).filter(|next_key| next_key.name == row.key.name);
+        }
+        for (kind, keys) in [(IndexKind::Live, live.keys), (IndexKind::Deleted, deleted.keys)] {
+            keys.into_iter().for_each(|key| rows.entry(key).or_insert_with_key(create_row).listed_indexes.push(kind));
+        }
+        let mut rows = Vec::from_iter(rows.into_values());
+        rows.retain(|row| next_after.as_ref().is_none_or(|end| compare_keys(&row.key, end).is_le()));
+        rows.sort_by(|left, right| compare_keys(&left.key, &right.key));
+        let keys = rows.iter().map(|row| row.key.clone()).collect();
+        (rows, IndexPage { keys, next_after })
+    }
+
+    /// Writes the entries of `stored` that `row` lacks, and removes those of a finished head. `None` is a damaged head,
+    /// which gets an entry so that listings report it.
+    pub async fn rebuild_entries(&self, requester: Requester, row: &AuditedKey, stored: Option<&StoredHead>) {
+        let writer = &self.heads.index_writer;
+        let Some(stored) = stored else {
+            if row.listed_indexes.is_empty() {
+                writer.write_entry(requester, IndexKind::Live, &row.key).await;
+            }
+            return;
+        };
+        let write_head_entry = async {
+            match get_required_index(&stored.head) {
+                Some(kind) if !row.listed_indexes.contains(&kind) => {
+                    writer.write_entry(requester, kind, &row.key).await
+                }
+                // The entries only cost listings a read, so a failed removal is left to GC.
+                None if !row.listed_indexes.is_empty() => drop(self.remove_entries(requester, stored, false).await),
+                _ => {}
+            }
+        };
+        let write_holder_entry = async {
+            if let Some(holder) = get_responsible_holder(&stored.head)
+                && !self.has_holder_entry(requester, holder, &row.key.name).await
+            {
+                writer.write_holder_entry(requester, holder, &row.key.name).await;
+            }
+        };
+        futures::join!(write_head_entry, write_holder_entry);
+    }
+
+    /// Returns the prefix of an index that lacks an entry of `stored`, which the caller has read after `row`. That is no
+    /// problem if the head has changed since.
+    #[allow(dead_code)]
+    pub async fn find_missing_entry(
+        &self,
+        requester: Requester,
+        row: &AuditedKey,
+        stored: &StoredHead,
+    ) -> Option<&'static str> {
+        let is_optional = stored.head.state == DiskState::Creating || stored.head.successor.is_some();
+        if let Some(kind) =
+            get_required_index(&stored.head).filter(|kind| !is_optional && !row.listed_indexes.contains(kind))
+            && self.store.get(requester, &kind.format_entry_key(&row.key), None).await.is_none()
+        {
+            return Some(kind.get_prefix());
+        }
+        let holder = get_responsible_holder(&stored.head)?;
+        (!self.has_holder_entry(requester, holder, &row.key.name).await)
+            .then_some(wakedisk_format::keys::HOLDER_ENTRIES_PREFIX)
+    }
+}

@@ -1,0 +1,155 @@
+//! Fills one page of disks from an index.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use wakedisk_format::keys::IndexKind;
+use wakedisk_format::{DiskKey, DiskName, DiskState};
+use wakedisk_store::MAX_KEYS_PER_REQUEST;
+
+use super::{Catalog, DescriptorReads, DiskFilter, DiskPage, REQUESTER, skip_damaged};
+use crate::bucket::{KeyRange, StoredHead, get_last_key};
+use crate::disk::DiskInfo;
+use crate::error::Result;
+
+/// A page starts no LIST beyond these, so that its latency does not grow with the heads that it skips.
+const MAX_LISTS_PER_PAGE: usize = 2;
+const MAX_PAGE_DURATION: Duration = Duration::from_millis(300);
+/// Only a read tells whether an entry's head is live, so even a short page reads this many at once.
+const MIN_HEADS_PER_BATCH: usize = 100;
+
+pub(super) struct PageBuilder<'a> {
+    catalog: &'a Catalog,
+    filter: DiskFilter<'a>,
+    limit: usize,
+    reads: DescriptorReads,
+    disks: Vec<DiskInfo>,
+    damaged_names: BTreeSet<DiskName>,
+    /// The last disk that was read, whether or not it matched `filter`.
+    last_live_name: Option<DiskName>,
+}
+
+/// What an index says about where a disk may be.
+enum Candidate {
+    Key(DiskKey),
+    Cached(Box<StoredHead>),
+    /// The newest incarnation.
+    Name(DiskName),
+}
+
+impl Candidate {
+    fn get_name(&self) -> &DiskName {
+        match self {
+            Self::Key(DiskKey { name, .. }) | Self::Name(name) => name,
+            Self::Cached(stored) => &stored.key.name,
+        }
+    }
+}
+
+impl<'a> PageBuilder<'a> {
+    pub fn new(catalog: &'a Catalog, filter: DiskFilter<'a>, limit: usize) -> Self {
+        let (reads, disks, damaged_names) = Default::default();
+        Self { catalog, filter, limit, reads, disks, damaged_names, last_live_name: None }
+    }
+
+    /// `next_after` is the name up to which the candidates have been read, unless they were the last.
+    pub fn finish(mut self, mut next_after: Option<DiskName>) -> DiskPage {
+        if self.disks.len() > self.limit {
+            self.disks.truncate(self.limit);
+            next_after = self.disks.last().map(|info| info.name.clone());
+        }
+        DiskPage { disks: self.disks, damaged_names: self.damaged_names, next_after }
+    }
+
+    fn get_batch_size(&self) -> usize {
+        if self.filter.predicate.is_some() { MAX_KEYS_PER_REQUEST } else { self.limit.max(MIN_HEADS_PER_BATCH) }
+    }
+
+    async fn read_disk(&self, candidate: &Candidate) -> Result<Option<DiskInfo>> {
+        let heads = &self.catalog.heads;
+        let stored = match candidate {
+            Candidate::Key(key) => {
+                let stored = heads.read_existing_head(REQUESTER, key).await?;
+                self.catalog.head_cache.insert_head(&stored);
+                Some(heads.commit_if_linked(REQUESTER, stored).await?)
+            }
+            Candidate::Cached(stored) => Some((**stored).clone()),
+            Candidate::Name(name) => heads.read_newest_head(REQUESTER, name).await?,
+        };
+        match stored.filter(|stored: &StoredHead| stored.head.state == DiskState::Live) {
+            Some(stored) => self.catalog.describe_head(stored, &self.reads).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn add_disks(&mut self, candidates: Vec<Candidate>) -> Result<()> {
+        let results = join_all(candidates.iter().map(|candidate| Box::pin(self.read_disk(candidate)))).await;
+        for (candidate, result) in candidates.iter().zip(results) {
+            if let Some(info) = skip_damaged(result, candidate.get_name(), &mut self.damaged_names)?.flatten() {
+                self.last_live_name = Some(info.name.clone());
+                self.disks
+                    .extend(Some(info).filter(|info| self.filter.predicate.is_none_or(|is_match| is_match(info))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the first disks after the name `after`. Returns the argument of [`Self::finish`].
+    pub async fn add_disks_in_order(&mut self, after: Option<&DiskName>) -> Result<Option<DiskName>> {
+        let mut range = KeyRange { after: after.map(get_last_key), ..KeyRange::from_prefix(self.filter.name_prefix) };
+        let (batch_size, start, mut list_count) = (self.get_batch_size(), Instant::now(), 0);
+        loop {
+            let page = self.catalog.index.list_page(REQUESTER, IndexKind::Live, &range, batch_size).await;
+            list_count += 1;
+            for batch in page.keys.chunks(batch_size) {
+                if self.disks.len() >= self.limit {
+                    return Ok(Some(self.disks[self.limit - 1].name.clone()));
+                }
+                let mut cached = self.catalog.head_cache.find_current_heads(&self.catalog.heads, batch).await;
+                let select_candidate = |key: &DiskKey| match cached.remove(key) {
+                    Some(stored) => Candidate::Cached(stored.into()),
+                    None => Candidate::Key(key.clone()),
+                };
+                self.add_disks(batch.iter().map(select_candidate).collect()).await?;
+            }
+            let Some(DiskKey { name, .. }) = page.next_after else { return Ok(None) };
+            // A live head is the last incarnation of its name. After any other, the listing may have ended within the name.
+            if self.last_live_name.as_ref() != Some(&name) {
+                self.add_disks(vec![Candidate::Name(name.clone())]).await?;
+            }
+            if self.disks.len() >= self.limit
+                || list_count == MAX_LISTS_PER_PAGE
+                || start.elapsed() >= MAX_PAGE_DURATION
+            {
+                return Ok(Some(name));
+            }
+            range.after = Some(get_last_key(&name));
+        }
+    }
+
+    /// Like [`Self::add_disks_in_order`] for the disks that `host_name` has an entry for.
+    pub async fn add_disks_of_host(&mut self, host_name: &str, after: Option<&DiskName>) -> Result<Option<DiskName>> {
+        let (mut entries, mut next_after) = (Vec::new(), after.cloned());
+        for _ in 0..MAX_LISTS_PER_PAGE {
+            let (index, name_prefix) = (&self.catalog.index, self.filter.name_prefix);
+            let (page, is_truncated) =
+                index.list_host_page(REQUESTER, host_name, name_prefix, next_after.as_ref()).await;
+            next_after = page.last().filter(|_| is_truncated).map(|entry| entry.disk_name.clone());
+            entries.extend(page);
+            if next_after.is_none() {
+                break;
+            }
+        }
+        // A head that is read after its log's recovery need not be read again.
+        let log_ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.log_id));
+        let logs = join_all(log_ids.into_iter().map(|log_id| self.catalog.read_descriptor(log_id, &self.reads))).await;
+        self.reads
+            .recovered_log_ids
+            .extend(logs.iter().flatten().filter(|log| log.is_recovered()).map(|log| log.log_id));
+        entries.dedup_by(|left, right| left.disk_name == right.disk_name);
+        self.add_disks(entries.into_iter().map(|entry| Candidate::Name(entry.disk_name)).collect()).await?;
+        Ok(next_after)
+    }
+}

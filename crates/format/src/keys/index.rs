@@ -1,0 +1,91 @@
+//! The keys of the indexes' entries. A LIST response has no checksum, so each key ends with one of its own.
+
+use crate::{DiskKey, DiskName, LogId};
+
+/// Holds the entries of the disks that each host holds, has suspended or has lost in a takeover.
+pub const HOLDER_ENTRIES_PREFIX: &str = "held/";
+
+/// An index of heads, in the order of their keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IndexKind {
+    /// Has every head that is `Live`.
+    Live,
+    /// Has every head that is soft-deleted, or is a tombstone that GC has not finished.
+    Deleted,
+}
+
+impl IndexKind {
+    pub fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Live => "live/",
+            Self::Deleted => "deleted/",
+        }
+    }
+
+    pub fn format_entry_key(self, key: &DiskKey) -> String {
+        append_checksum(format!("{}{}/{:08x}", self.get_prefix(), key.name, key.incarnation))
+    }
+
+    pub fn parse_entry_key(self, key: &str) -> Option<DiskKey> {
+        let (name, suffix) = key.strip_prefix(self.get_prefix())?.split_once('/')?;
+        let incarnation = u32::from_str_radix(suffix.get(..8)?, 16).ok()?;
+        Some(DiskKey { name: name.parse().ok()?, incarnation }).filter(|parsed| self.format_entry_key(parsed) == key)
+    }
+}
+
+/// Says that a head of `disk_name` may name the log `log_id` of the host `host_name`.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HolderEntry {
+    pub host_name: String,
+    pub disk_name: DiskName,
+    pub log_id: LogId,
+    /// Keeps a late DELETE from removing the entry of a later wake.
+    pub nonce: u64,
+}
+
+impl HolderEntry {
+    /// The fixed start of the last segment keeps a `host_name` such as `..` from being read as a path.
+    pub fn format_host_prefix(host_name: &str) -> String {
+        format!("{HOLDER_ENTRIES_PREFIX}host-{host_name}/")
+    }
+
+    pub fn format_key(&self) -> String {
+        let Self { host_name, disk_name, log_id, nonce } = self;
+        append_checksum(format!("{}{disk_name}/{log_id}-{nonce:016x}", Self::format_host_prefix(host_name)))
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let mut segments = key.strip_prefix(HOLDER_ENTRIES_PREFIX)?.strip_prefix("host-")?.rsplitn(3, '/');
+        let (log_id, suffix) = segments.next()?.split_once('-')?;
+        let entry = Self {
+            disk_name: segments.next()?.parse().ok()?,
+            host_name: segments.next().filter(|host_name| !host_name.contains('/'))?.to_owned(),
+            log_id: log_id.parse().ok()?,
+            nonce: u64::from_str_radix(suffix.get(..16)?, 16).ok()?,
+        };
+        (entry.format_key() == key).then_some(entry)
+    }
+}
+
+fn append_checksum(key: String) -> String {
+    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, key.as_bytes());
+    format!("{key}-{checksum:08x}")
+}
+
+#[test]
+fn refuses_a_key_with_any_flipped_bit() {
+    let disk_key = DiskKey { name: "disk".parse().unwrap(), incarnation: 10 };
+    let entry =
+        HolderEntry { host_name: "..".to_owned(), disk_name: disk_key.name.clone(), log_id: 7.into(), nonce: 1 };
+    let (live_key, holder_key) = (IndexKind::Live.format_entry_key(&disk_key), entry.format_key());
+    assert_eq!(IndexKind::Live.parse_entry_key(&live_key), Some(disk_key));
+    assert_eq!(HolderEntry::parse_key(&holder_key), Some(entry));
+    for key in [live_key, holder_key] {
+        for bit in 0..8 * key.len() {
+            let mut bytes = key.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let corrupted = String::from_utf8_lossy(&bytes);
+            assert_eq!((IndexKind::Live.parse_entry_key(&corrupted), HolderEntry::parse_key(&corrupted)), (None, None));
+        }
+    }
+}
