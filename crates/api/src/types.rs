@@ -346,9 +346,24 @@ pub struct Host {
     pub awake_disk_count: u64,
     /// Why the host is stalled, incompatible or unreachable, bypasses its cache, cannot delete garbage, or cannot reload a file.
     pub error: Option<String>,
+    /// The servers of its `--log-server` options.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_servers: Vec<LogServer>,
     /// The reason of the probe's error. It is known only to the host that sent the probe.
     #[serde(skip)]
     pub reason: Option<crate::ErrorReason>,
+}
+
+/// A log server, as one host sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogServer {
+    pub url: String,
+    /// Null until the server has answered.
+    pub zone: Option<String>,
+    /// Whether it gets the host's flushes. With fewer than two such servers, they go to the bucket.
+    pub is_member: bool,
+    /// Why the host cannot use it.
+    pub error: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

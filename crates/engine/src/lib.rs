@@ -38,6 +38,6 @@ pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVE
 pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
-    AttachmentId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress,
-    MAX_DISK_SIZE, ReleaseReason, SnapshotName,
+    AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId,
+    LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SnapshotName,
 };

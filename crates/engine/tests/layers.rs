@@ -38,7 +38,7 @@ const HOST_LAYERS: Layers = &[
         "signals",
         "sockets",
     ],
-    &["mount_service", "resume_record"],
+    &["log_servers", "mount_service", "resume_record"],
     &["config", "metered_device", "settings", "socket_directory"],
     &["file_export"],
     &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],

@@ -7,6 +7,7 @@ use wakedisk_store::S3Backend;
 use crate::config_file::HostArgs;
 use crate::credentials::Credentials;
 use crate::handover::get_control_path;
+use crate::log_servers::create_server_connector;
 use crate::settings::Settings;
 use crate::tokens::TokenTable;
 
@@ -16,7 +17,7 @@ async fn check_settings(settings: &Settings) -> anyhow::Result<(Credentials, Opt
     let result = Credentials::load(&settings.api, Some(&settings.get_advertised_url(address)?)).await?;
     settings.check_token_protection(address)?;
     S3Backend::new(&settings.store, &settings.get_store_options())?;
-    settings.log_stores.get_addresses()?;
+    settings.to_engine_config(String::new(), String::new(), &create_server_connector(result.0.clone()))?;
     if let Some(backup) = settings.backup.to_config(settings.api.allow_cleartext_tokens)? {
         backup.source.check_files()?;
     }

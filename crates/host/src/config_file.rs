@@ -169,6 +169,22 @@ mod tests {
 
     const REQUIRED: &str = "store = 's3://bucket'\nlisten = '127.0.0.1:0'\ncache-dir = 'cache'\nsocket_dir = 'run'\n";
 
+    struct Cleartext;
+
+    impl wakedisk_log_server::client::ClientCredentials for Cleartext {
+        fn get_token(&self) -> String {
+            String::new()
+        }
+
+        fn get_authorities(&self) -> Option<std::sync::Arc<rustls::RootCertStore>> {
+            None
+        }
+
+        fn allows_cleartext_tokens(&self) -> bool {
+            true
+        }
+    }
+
     fn load_settings(file_text: &str, flags: &[&str]) -> anyhow::Result<Settings> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(file.path(), file_text).unwrap();
@@ -189,6 +205,25 @@ mod tests {
     fn reads_a_file_with_a_byte_order_mark_and_crlf() {
         let text = format!("\u{feff}{REQUIRED}").replace('\n', "\r\n");
         assert_eq!(load_settings(&text, &[]).unwrap().store, "s3://bucket");
+    }
+
+    #[test]
+    fn accepts_only_three_or_more_log_servers_without_log_stores() {
+        let connector = crate::log_servers::create_server_connector(Cleartext);
+        let servers = "log-server = ['tcp://a:1', ' tcp://b:1/', 'tcp://c:1']";
+        for (text, flags, expected) in [
+            (servers, &[][..], r#"["tcp://a:1", "tcp://b:1", "tcp://c:1"]"#),
+            (servers, &["--log-server=tcp://a:1", "--log-server=tcp://b:1"], "has 2 values"),
+            ("", &["--log-server=tcp://a:1,tcp://b:1,tcp://a:1/"], "names tcp://a:1 twice"),
+            ("", &["--log-server=tcp://a:1,b:1"], "value 2 of --log-server is invalid: expected tls://HOST:PORT"),
+            (servers, &["--log-store=s3://aaa,s3://bbb,s3://ccc"], "exclude each other"),
+            (servers, &["--no-lease"], "--no-lease makes"),
+        ] {
+            let settings = load_settings(&format!("{REQUIRED}{text}"), flags).unwrap();
+            let config = settings.to_engine_config(String::new(), String::new(), &connector);
+            let actual = config.map_or_else(|error| error.to_string(), |config| format!("{:?}", config.log_servers));
+            assert!(actual.contains(expected), "flags={flags:?} actual={actual}");
+        }
     }
 
     #[test]

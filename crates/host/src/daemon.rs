@@ -8,9 +8,9 @@ use async_trait::async_trait;
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits};
+use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits, LogServer};
 use wakedisk_backup::{Backup, Peers};
-use wakedisk_engine::{Dependencies, Engine, HostInfo, LogId};
+use wakedisk_engine::{Dependencies, Engine, HostInfo, LogId, LogServerInfo};
 use wakedisk_store::Environment;
 
 use crate::config::{DaemonConfig, DaemonDependencies};
@@ -113,6 +113,8 @@ impl Daemon {
 
     pub fn get_host(&self) -> Host {
         let error = self.engine.get_store_error().or_else(|| self.exports.get_socket_error());
+        let describe_server =
+            |LogServerInfo { url, zone, is_member, error, .. }| LogServer { url, zone, is_member, error };
         Host {
             name: self.name.clone(),
             api_url: self.api_url.clone(),
@@ -125,6 +127,7 @@ impl Daemon {
                 None => HostState::Healthy,
             },
             awake_disk_count: self.exports.get_awake_count() as u64,
+            log_servers: self.engine.list_log_servers().into_iter().map(describe_server).collect(),
             reason: None,
             error: error
                 .or_else(|| self.engine.get_cache_error())

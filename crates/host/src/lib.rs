@@ -19,6 +19,7 @@ mod handover;
 mod host_directory;
 mod limiter;
 mod log_server_process;
+mod log_servers;
 mod log_stores;
 mod metered_device;
 mod metrics;

@@ -19,10 +19,10 @@ const PREFIX: &str = "wakedisk";
 /// Exports are spread over this many sets of counters, so that busy disks rarely share a cache line.
 const SHARD_COUNT: usize = 256;
 
-/// Finest between 20 and 300 ms, where object store latencies lie.
-const DURATION_BUCKETS: [f64; 22] = [
-    0.001, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.065, 0.08, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3, 0.5, 1.0, 2.5,
-    5.0, 15.0, 60.0,
+/// Finest between 20 and 300 ms, where object store latencies lie. The first ones are for log servers.
+const DURATION_BUCKETS: [f64; 24] = [
+    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.065, 0.08, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3,
+    0.5, 1.0, 2.5, 5.0, 15.0, 60.0,
 ];
 
 /// An index into [`GUEST_COUNTERS`].

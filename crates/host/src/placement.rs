@@ -50,7 +50,17 @@ fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo)
         true => (HostState::Dead, 0, format!("taken over at {time}; `wakedisk list --host {name}` shows its disks")),
         false => (HostState::Unreachable, awake_disk_count, format!("its takeover began at {time}")),
     };
-    Host { name, api_url, zone, version, state, awake_disk_count, error: Some(error), reason: None }
+    Host {
+        name,
+        api_url,
+        zone,
+        version,
+        state,
+        awake_disk_count,
+        error: Some(error),
+        log_servers: Vec::new(),
+        reason: None,
+    }
 }
 
 /// Returns the host that probably caches the data of a fork: the one on which its parent is awake, or else the one that
@@ -87,7 +97,17 @@ impl Daemon {
             Err(error) => (HostState::Unreachable, error.message),
         };
         let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = info.clone();
-        Host { name, api_url, zone, version, state, awake_disk_count, error: Some(error), reason }
+        Host {
+            name,
+            api_url,
+            zone,
+            version,
+            state,
+            awake_disk_count,
+            error: Some(error),
+            log_servers: Vec::new(),
+            reason,
+        }
     }
 
     /// Probes the `logs` of one host, and returns its state under the log of its running process.

@@ -14,7 +14,6 @@ use futures::future::OptionFuture;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
-use wakedisk_engine::EngineConfig;
 use wakedisk_export::Descriptor;
 use wakedisk_store::{S3Backend, SystemEnvironment, probe_store};
 
@@ -28,6 +27,7 @@ use crate::handover::{
     ControlSocket, Predecessor, Resources, SharedResources, close_leaked_descriptors, leave_successor_group,
     supervise_successors, write_failure_report,
 };
+use crate::log_servers::create_server_connector;
 use crate::log_stores::create_connector;
 use crate::routes::RequestGate;
 use crate::settings::Settings;
@@ -264,7 +264,7 @@ fn announce_readiness(daemon: &Daemon, gate: &RequestGate, url: &str) {
 async fn start_daemon(
     settings: &Settings,
     listener: &TcpListener,
-    Credentials { tokens, authorities, .. }: &Credentials,
+    credentials @ Credentials { tokens, authorities, .. }: &Credentials,
     inherited: Option<&Resources>,
 ) -> anyhow::Result<(Arc<Daemon>, SharedResources)> {
     let address = listener.local_addr()?;
@@ -275,7 +275,8 @@ async fn start_daemon(
         backend.add_accepted_keys(&resources.accepted_keys);
     }
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
-    let log_stores = settings.log_stores.get_addresses()?;
+    let log_server_connector = create_server_connector(credentials.clone());
+    let engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
     let directory = match inherited {
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,
@@ -299,7 +300,7 @@ async fn start_daemon(
     };
 
     let config = DaemonConfig {
-        engine: EngineConfig { log_stores, zone: settings.zone.clone(), ..settings.engine.to_config(name, api_url) },
+        engine,
         store_name: settings.describe_store(),
         api_timeout: settings.api_timeout,
         tls_ca: authorities.clone(),
@@ -312,7 +313,7 @@ async fn start_daemon(
     let dependencies = DaemonDependencies {
         backend,
         log_store_connector,
-        log_server_connector: None,
+        log_server_connector: Some(log_server_connector),
         cache,
         environment,
         sockets,

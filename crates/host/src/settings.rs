@@ -15,12 +15,15 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use wakedisk_api::{AUTO_HOST, is_cleartext_network_url, parse_api_url, parse_size, trim_setting};
+use wakedisk_engine::EngineConfig;
+use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::S3Options;
 
 pub use self::api::ApiSettings;
 use self::backup::BackupSettings;
 use self::engine::EngineSettings;
 use self::limits::LimitSettings;
+use crate::log_servers::{LogServerSettings, compute_bucket_id};
 use crate::log_stores::LogStoreSettings;
 
 /// The heading of the settings that only `--help-tuning` lists.
@@ -69,6 +72,8 @@ pub struct Settings {
     pub api_timeout: std::time::Duration,
     #[command(flatten)]
     pub limits: LimitSettings,
+    #[command(flatten)]
+    pub log_servers: LogServerSettings,
     #[command(flatten)]
     pub log_stores: LogStoreSettings,
     #[command(flatten)]
@@ -124,6 +129,33 @@ impl Settings {
         let mut options = S3Options::from_environment();
         options.use_instance_credentials = self.instance_credentials;
         options
+    }
+
+    /// Fails if the settings of the log servers or log stores are invalid, or contradict others.
+    pub fn to_engine_config(
+        &self,
+        host_name: String,
+        api_url: String,
+        connector: &LogServerConnector,
+    ) -> anyhow::Result<EngineConfig> {
+        let config = EngineConfig {
+            log_servers: self.log_servers.get_urls(connector)?,
+            log_stores: self.log_stores.get_addresses()?,
+            zone: self.zone.clone(),
+            bucket_id: compute_bucket_id(&self.describe_store()),
+            ..self.engine.to_config(host_name, api_url)
+        };
+        if !config.log_servers.is_empty() {
+            anyhow::ensure!(
+                config.log_stores.is_empty(),
+                "--log-server and --log-store exclude each other: remove one"
+            );
+            anyhow::ensure!(
+                !config.lease_duration.is_zero(),
+                "--no-lease makes every flush wait for the bucket, which leaves --log-server without effect: remove one"
+            );
+        }
+        Ok(config)
     }
 
     /// Identifies the store by `store` and the endpoint. Its contents cannot, since a copy of the bucket has the same.

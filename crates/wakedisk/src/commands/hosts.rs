@@ -1,6 +1,8 @@
 //! `hosts`, `cordon`, `uncordon`, `drain` and `metrics`.
 
-use wakedisk_api::{Client, DrainQuery, DrainReport, Host, HostList};
+use std::collections::BTreeMap;
+
+use wakedisk_api::{Client, DrainQuery, DrainReport, Host, HostList, LogServer};
 
 use super::Action;
 use crate::output::format_table;
@@ -31,8 +33,31 @@ impl Action for HostsArgs {
                 state,
             ]
         });
-        format_table(["NAME", "API", "ZONE", "VERSION", "AWAKE", "STATE"], rows)
+        let table = format_table(["NAME", "API", "ZONE", "VERSION", "AWAKE", "STATE"], rows);
+        Vec::from_iter([table].into_iter().chain(format_log_servers(&list.hosts))).join("\n\n")
     }
+}
+
+/// Returns a table with a row for each log server of any of `hosts`, if there is one.
+fn format_log_servers(hosts: &[Host]) -> Option<String> {
+    let mut views_by_url = BTreeMap::<&str, Vec<(&str, &LogServer)>>::new();
+    for host in hosts {
+        host.log_servers
+            .iter()
+            .for_each(|server| views_by_url.entry(&server.url).or_default().push((&host.name, server)));
+    }
+    let rows = views_by_url.iter().map(|(url, views)| {
+        let zone = views.iter().find_map(|(_, server)| server.zone.clone()).unwrap_or("-".to_owned());
+        let member_count = views.iter().filter(|(_, server)| server.is_member).count();
+        let errors = Vec::from_iter(views.iter().filter_map(|(name, server)| Some((name, server.error.as_ref()?))));
+        let state = match errors[..] {
+            [] => "healthy".to_owned(),
+            [(name, error)] => format!("unusable for {name}: {error}"),
+            [(name, error), ..] => format!("unusable for {} hosts, such as {name}: {error}", errors.len()),
+        };
+        [url.to_string(), zone, member_count.to_string(), state]
+    });
+    (!views_by_url.is_empty()).then(|| format_table(["LOG SERVER", "ZONE", "HOSTS", "STATE"], rows))
 }
 
 /// The arguments of `cordon` if `IS_CORDONED`, and else those of `uncordon`.

@@ -20,6 +20,7 @@ mod fixture;
 mod guest_memory;
 mod guides;
 mod handover;
+mod host_log_servers;
 mod host_options;
 mod http_api;
 mod import_formats;
