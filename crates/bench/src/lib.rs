@@ -13,6 +13,7 @@ mod index;
 mod io;
 mod jobs;
 pub mod load;
+mod log_servers;
 mod merge;
 mod operation;
 mod populate;

@@ -1,5 +1,6 @@
 //! The load generator: writes that are each followed by a flush, serially or as an open loop.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -179,6 +180,8 @@ impl Generator {
 
     /// Blocks its own thread, because the runtime's timers would add up to 1 ms to every latency.
     fn schedule_arrivals(self: Arc<Self>, intervals: Exp<f64>, disk_shares: WeightedIndex<f64>, runtime: Handle) {
+        // The default slack would add 50 µs to every latency. If this fails, `generator_delay` shows that.
+        _ = rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN));
         let mut random = SmallRng::from_os_rng();
         let mut next_time = Instant::now() + Duration::from_secs_f64(random.sample(intervals));
         while !self.stop.is_cancelled() {

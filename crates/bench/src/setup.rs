@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_api::{Client, ClientArgs, Protocol, WakeRequest};
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, ResourceUsage, StoreAccess, StoreConfig};
+use wakedisk_api::{Client, ClientArgs, Protocol, TOKEN_VARIABLE, WakeRequest, parse_size, read_token_variable};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, ResourceUsage, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 use wakedisk_workload::Recorder;
 
@@ -57,6 +57,19 @@ pub struct NewClusterArgs {
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     pub log_stores: usize,
+    /// Start this many log servers in three zones, and commit flushes to them
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "log_stores")]
+    #[arg(value_parser = wakedisk_dev_cluster::parse_log_server_count)]
+    pub log_servers: usize,
+    /// Size of the journal of each of the --log-servers
+    #[arg(long, value_name = "SIZE", default_value = "2G", value_parser = parse_size, requires = "log_servers")]
+    pub log_server_capacity: u64,
+    /// Keep the journals of the --log-servers here, on the drive under test [default: --dir]
+    #[arg(long, value_name = "DIR", requires = "log_servers")]
+    pub log_server_dir: Option<PathBuf>,
+    /// Commit flushes to this running log server, which accepts WAKEDISK_TOKEN; repeatable
+    #[arg(long = "log-server", value_name = "URL", value_delimiter = ',', conflicts_with_all = ["log_stores", "log_servers"])]
+    pub log_server_urls: Vec<String>,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     pub host_args: Vec<String>,
@@ -129,6 +142,28 @@ pub async fn collect_concurrently<T>(futures: impl IntoIterator<Item: Future<Out
     stream::iter(futures).buffered(API_CONCURRENCY).try_collect().await
 }
 
+impl NewClusterArgs {
+    fn build_log_server_config(&self) -> LogServerConfig {
+        LogServerConfig {
+            count: self.log_servers,
+            capacity_bytes: self.log_server_capacity,
+            directory: self.log_server_dir.clone(),
+            external_urls: self.log_server_urls.clone(),
+            ..LogServerConfig::default()
+        }
+    }
+
+    /// Returns the token of running log servers, which the new hosts must share.
+    fn read_log_server_token(&self) -> Result<Option<String>> {
+        if self.log_server_urls.is_empty() {
+            return Ok(None);
+        }
+        read_token_variable()?
+            .with_context(|| format!("--log-server needs the servers' token in {TOKEN_VARIABLE}"))
+            .map(Some)
+    }
+}
+
 impl SetupArgs {
     pub(crate) fn load_aged_image(&self) -> Result<Option<AgedImage>> {
         self.aged.as_deref().map(AgedImage::load).transpose()
@@ -138,6 +173,8 @@ impl SetupArgs {
     pub fn describe_cluster(&self) -> String {
         let mut text = format!("hosts {}, store latency {}", self.cluster.hosts, self.store.latency);
         text.extend((self.cluster.log_stores > 0).then(|| format!(", {} zonal log stores", self.cluster.log_stores)));
+        let server_count = self.cluster.log_servers + self.cluster.log_server_urls.len();
+        text.extend((server_count > 0).then(|| format!(", {server_count} log servers")));
         text.extend(self.store.zonal_latency.map(|latency| format!(", zonal latency {latency}")));
         text.extend(self.store.link_rate.map(|rate| format!(", link {rate}")));
         text
@@ -178,6 +215,8 @@ impl Setup {
                 host_binary: args.cluster.host_binary.clone().unwrap_or(defaults.host_binary),
                 host_count: args.cluster.hosts.into(),
                 log_store_count: args.cluster.log_stores,
+                log_servers: args.cluster.build_log_server_config(),
+                token: args.cluster.read_log_server_token()?.unwrap_or(defaults.token),
                 host_args: args.cluster.host_args.clone(),
                 store: running_store.map_or(new_store, StoreConfig::External),
                 directory: args.cluster.dir.clone(),
@@ -398,7 +437,7 @@ impl Setup {
         if self.api_clients.is_empty() { Ok(()) } else { self.sleep_disks(disks).await }
     }
 
-    /// Reads the store's counters and the usage of every running host.
+    /// Reads the store's counters and the usage of every running host and log server.
     pub async fn take_sample(&self) -> Result<UsageSample> {
         let mut hosts = Vec::new();
         for host in self.cluster.iter().flat_map(Cluster::get_hosts) {
@@ -408,12 +447,14 @@ impl Setup {
         for &pid in &self.args.running.host_pids {
             hosts.push((pid, ResourceUsage::read(pid).with_context(|| format!("cannot read --host-pid {pid}"))?));
         }
+        let processes = self.cluster.iter().flat_map(Cluster::log_servers).map(|server| server.get_process());
+        let log_servers = processes.filter_map(|process| Some((process.pid(), process.get_usage()?))).collect();
         let generator = ResourceUsage::read(std::process::id())?;
         let time = Instant::now();
         let counters = match &self.store_control {
             Some(control) => Some(control.get_counters().await?),
             None => None,
         };
-        Ok(UsageSample { time, counters, hosts: hosts.into_iter().collect(), generator })
+        Ok(UsageSample { time, counters, hosts: hosts.into_iter().collect(), log_servers, generator })
     }
 }

@@ -1,6 +1,7 @@
 //! `bench takeover`: what guests see when a host or the store fails under load.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -8,12 +9,13 @@ use clap::ValueEnum;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use wakedisk_api::{ApiError, ErrorKind};
-use wakedisk_dev_cluster::{Host, LOG_STORE_BUCKETS};
+use wakedisk_dev_cluster::{Host, LOG_STORE_BUCKETS, ZONES};
 use wakedisk_dev_store::{Fault, FaultKind};
-use wakedisk_workload::Recorder;
+use wakedisk_workload::{Compressibility, Recorder};
 
 use crate::guest::{Guest, verify_after_move, verify_and_release};
 use crate::load::{DiskResult, FlushSample, Load, LoadArgs, collect_samples};
+use crate::log_servers::LogServerFault;
 use crate::report::Report;
 use crate::run::{parse_time, wait_for_start};
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
@@ -59,7 +61,10 @@ pub struct TakeoverArgs {
     /// With --api, the time at which you stop that host, in Unix seconds or RFC 3339 in UTC [default: when a health check fails]
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "api_urls")]
     failure_at: Option<SystemTime>,
-    /// One of the --log-stores stops answering together with the host
+    /// Number of further disks, on the other hosts, which carry the same load and are reported as other_flush_*
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    other_disks: u16,
+    /// One of the --log-stores, or the --log-servers of the host's zone, stop answering together with the host
     #[arg(long)]
     lose_zone: bool,
     /// Length of the store's outage
@@ -76,7 +81,33 @@ struct Experiment {
     recorder: Recorder,
     /// They all start on the host that fails.
     guests: Vec<Guest>,
+    /// From the failure until the disks that were taken over have flushed.
+    takeover_period: Option<Range<Instant>>,
     report: Report,
+}
+
+/// The load of `--other-disks`.
+struct OtherLoad {
+    guests: Vec<Guest>,
+    load: Load,
+    start_time: Instant,
+}
+
+impl OtherLoad {
+    async fn start(args: &TakeoverArgs, setup: &Setup, recorder: &Recorder) -> Result<Option<Self>> {
+        if args.other_disks == 0 {
+            return Ok(None);
+        }
+        let names = setup.create_disks(args.other_disks.into(), DISK_SIZE).await?;
+        let wakes =
+            names.iter().enumerate().map(|(index, name)| setup.wake_disk(name, choose_other_host(setup, index), false));
+        let guests = Guest::connect_all(recorder, &collect_concurrently(wakes).await?).await?;
+        Ok(Some(Self { load: Load::start(&args.load, &guests)?, guests, start_time: Instant::now() }))
+    }
+}
+
+fn choose_other_host(setup: &Setup, disk_index: usize) -> usize {
+    setup.choose_standby_host(disk_index).unwrap_or(disk_index % setup.get_host_count())
 }
 
 /// Waits until every disk from `first_index` on has completed more flushes than can be in flight now.
@@ -100,10 +131,11 @@ async fn wait_for_resumption(load: &Load, first_index: usize) -> Result<()> {
 }
 
 impl Experiment {
-    /// Wakes the first `count` disks on the other hosts, and reports the time from `start_time` to a read.
+    /// Wakes the first `count` disks on the other hosts, and reports the time from `start_time` to a read, and
+    /// to a flushed write after it.
     async fn take_over(&mut self, count: usize, start_time: Instant, force: bool) -> Result<Vec<Guest>> {
         let take_over_disk = async |(index, guest): (usize, &Guest)| {
-            let host_index = self.setup.choose_standby_host(index).unwrap_or(index % self.setup.get_host_count());
+            let host_index = choose_other_host(&self.setup, index);
             let is_held = |error: &anyhow::Error| {
                 error.downcast_ref::<ApiError>().is_some_and(|error| error.kind == ErrorKind::HeldElsewhere)
             };
@@ -117,11 +149,16 @@ impl Experiment {
             };
             let guest = Guest::connect(&self.recorder, &disk).await?;
             guest.session.read(0, 1).await?;
-            anyhow::Ok((guest, start_time.elapsed()))
+            let read_time = start_time.elapsed();
+            guest.session.write(0, 1, Compressibility::TWO_TO_ONE).await?;
+            guest.session.flush().await?;
+            anyhow::Ok((guest, read_time, start_time.elapsed()))
         };
         let results = try_join_all(self.guests[..count].iter().enumerate().map(take_over_disk)).await?;
-        let (guests, times): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        self.report.add_latency("time_to_first_read_ms", times.into_iter().collect());
+        self.takeover_period = Some(start_time..Instant::now());
+        let (guests, read_times, flush_times): (Vec<_>, Vec<_>, Vec<_>) = results.into_iter().collect();
+        self.report.add_latency("time_to_first_read_ms", read_times.into_iter().collect());
+        self.report.add_latency("time_to_first_flush_ms", flush_times.into_iter().collect());
         Ok(guests)
     }
 
@@ -148,11 +185,41 @@ impl Experiment {
         drop(load);
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
         self.guests = self.take_over(self.guests.len(), Instant::now(), args.scenario == Scenario::Kill).await?;
-        sleep(args.verify_after).await;
-        if self.setup.get_reader_host().is_some() {
-            return verify_after_move(&self.setup, &self.recorder, &self.guests, &mut self.report).await;
+        Ok(())
+    }
+
+    /// Reports the other disks' flushes, and adds them to the disks that are verified.
+    async fn stop_other_load(&mut self, other_load: Option<OtherLoad>) -> Result<()> {
+        let Some(OtherLoad { guests, load, start_time }) = other_load else { return Ok(()) };
+        let samples = collect_samples(&guests, load.stop().await)?;
+        if let Some(period) = &self.takeover_period {
+            // The first half includes the start of the load.
+            let baseline_period = start_time + (period.start - start_time) / 2..period.start;
+            self.report.add_flush_period("other_flush_latency_before_ms", &samples, &baseline_period);
+            self.report.add_flush_period("other_flush_latency_during_ms", &samples, period);
         }
-        verify_and_release(&self.setup, &self.recorder, &self.guests, &mut self.report).await
+        self.guests.extend(guests);
+        Ok(())
+    }
+
+    async fn verify_running_hosts(mut self, delay: Duration) -> Result<Report> {
+        sleep(delay).await;
+        if self.setup.get_reader_host().is_some() {
+            verify_after_move(&self.setup, &self.recorder, &self.guests, &mut self.report).await?;
+        } else {
+            verify_and_release(&self.setup, &self.recorder, &self.guests, &mut self.report).await?;
+        }
+        Ok(self.report)
+    }
+
+    /// Silences the zone of the host with `host_index` for the rest of the run.
+    async fn lose_zone(&self, host_index: usize) -> Result<()> {
+        let cluster = self.setup.get_cluster()?;
+        if !cluster.log_servers().is_empty() {
+            return LogServerFault::Stop.inject(cluster, ZONES[host_index % ZONES.len()]);
+        }
+        let fault = Fault::new(FaultKind::DropRequest).with_bucket(LOG_STORE_BUCKETS[0]);
+        self.setup.get_store_control()?.add_fault(&fault).await.map(drop)
     }
 
     async fn force_one_disk(&mut self, host: &Host, load: Load, scenario: Scenario) -> Result<()> {
@@ -216,16 +283,27 @@ impl Experiment {
     }
 }
 
+impl TakeoverArgs {
+    fn validate(&self) -> Result<()> {
+        self.load.validate()?;
+        self.setup.validate_failover()?;
+        let is_host_lost = matches!(self.scenario, Scenario::Kill | Scenario::Detect);
+        ensure!(self.setup.running.api_urls.is_empty() || is_host_lost, "--api allows only --scenario kill and detect");
+        ensure!(
+            self.other_disks == 0 || self.scenario != Scenario::Outage,
+            "--other-disks needs a scenario with a takeover"
+        );
+        ensure!(
+            !self.lose_zone || is_host_lost && self.setup.cluster.log_stores + self.setup.cluster.log_servers > 0,
+            "--lose-zone needs --log-stores or --log-servers, and --scenario kill or detect"
+        );
+        Ok(())
+    }
+}
+
 pub async fn run(args: TakeoverArgs) -> Result<Report> {
-    args.load.validate()?;
-    args.setup.validate_failover()?;
+    args.validate()?;
     let is_running = !args.setup.running.api_urls.is_empty();
-    let is_host_lost = matches!(args.scenario, Scenario::Kill | Scenario::Detect);
-    ensure!(!is_running || is_host_lost, "--api allows only --scenario kill and detect");
-    ensure!(
-        !args.lose_zone || is_host_lost && args.setup.cluster.log_stores > 0,
-        "--lose-zone needs --log-stores, and --scenario kill or detect"
-    );
     let setup = Setup::start(&args.setup).await?;
     // Connections to this socket are never accepted, so requests to it get no response.
     let silent_socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -243,17 +321,18 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
     let mut report = Report::new(format!("takeover: {scenario_name}, {}; {}", args.load.describe(), setup.describe()));
     report.add_value("disk_count", args.disks.into());
 
+    let other_load = OtherLoad::start(&args, &setup, &recorder).await?;
     let load = Load::start(&args.load, &guests)?;
-    let mut experiment = Experiment { setup, recorder, guests, report };
+    let mut experiment = Experiment { setup, recorder, guests, takeover_period: None, report };
     let Some(host) = host else {
         experiment.replace_running_host(load, &args).await?;
-        return Ok(experiment.report);
+        experiment.stop_other_load(other_load).await?;
+        return experiment.verify_running_hosts(args.verify_after).await;
     };
     sleep(args.warm_up).await;
     let start_sample = experiment.setup.take_sample().await?;
     if args.lose_zone {
-        let fault = Fault::new(FaultKind::DropRequest).with_bucket(LOG_STORE_BUCKETS[0]);
-        experiment.setup.get_store_control()?.add_fault(&fault).await?;
+        experiment.lose_zone(host_index).await?;
     }
     match args.scenario {
         Scenario::Kill | Scenario::Detect => experiment.kill_host(&host, load, args.scenario == Scenario::Kill).await?,
@@ -261,8 +340,9 @@ pub async fn run(args: TakeoverArgs) -> Result<Report> {
         scenario => experiment.force_one_disk(&host, load, scenario).await?,
     }
     let end_sample = experiment.setup.take_sample().await?;
+    experiment.stop_other_load(other_load).await?;
     let reattached_count = experiment.count_reattached_disks().await?;
-    let Experiment { setup, recorder, guests, mut report } = experiment;
+    let Experiment { setup, recorder, guests, mut report, .. } = experiment;
     report.add_value("reattached_disk_count", reattached_count as f64);
     report.add_phase_usage("", &start_sample, &end_sample);
     verify_after_move(&setup, &recorder, &guests, &mut report).await?;

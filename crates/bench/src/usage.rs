@@ -27,6 +27,8 @@ pub struct UsageSample {
     pub counters: Option<Counters>,
     /// By pid.
     pub hosts: BTreeMap<u32, ResourceUsage>,
+    /// By pid.
+    pub log_servers: BTreeMap<u32, ResourceUsage>,
     pub generator: ResourceUsage,
 }
 
@@ -55,15 +57,17 @@ impl Report {
         }
         let count_cores =
             |start: &ResourceUsage, end: &ResourceUsage| (end.cpu_time - start.cpu_time).as_secs_f64() / seconds;
-        if !end.hosts.is_empty() {
-            let get_start_usage = |pid| start.hosts.get(pid).copied().unwrap_or_default();
-            let cores = end.hosts.iter().map(|(pid, usage)| count_cores(&get_start_usage(pid), usage));
-            let cores: f64 = cores.sum();
-            self.add_value("host_cores", cores);
-            self.add_value("host_cpu_us", cores * seconds * 1e6);
-            self.add_ratio(&format!("host_cpu_us_per_{operation}"), "host_cpu_us", &format!("{operation}_count"));
-            let peak_bytes = end.hosts.values().map(|usage| usage.peak_resident_bytes).max().unwrap_or(0);
-            self.add_maximum("host_peak_rss_mib", peak_bytes as f64 / BYTES_PER_MIB);
+        for (role, start, end) in
+            [("host", &start.hosts, &end.hosts), ("log_server", &start.log_servers, &end.log_servers)]
+        {
+            let Some(peak_bytes) = end.values().map(|usage| usage.peak_resident_bytes).max() else { continue };
+            let get_start_usage = |pid| start.get(pid).copied().unwrap_or_default();
+            let cores: f64 = end.iter().map(|(pid, usage)| count_cores(&get_start_usage(pid), usage)).sum();
+            let cpu_name = format!("{role}_cpu_us");
+            self.add_value(&format!("{role}_cores"), cores);
+            self.add_value(&cpu_name, cores * seconds * 1e6);
+            self.add_ratio(&format!("{cpu_name}_per_{operation}"), &cpu_name, &format!("{operation}_count"));
+            self.add_maximum(&format!("{role}_peak_rss_mib"), peak_bytes as f64 / BYTES_PER_MIB);
         }
         self.add_value("generator_cores", count_cores(&start.generator, &end.generator));
     }

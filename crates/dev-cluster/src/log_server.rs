@@ -23,16 +23,24 @@ pub fn parse_log_server_count(text: &str) -> Result<usize, String> {
         .ok_or_else(|| format!("expected 0, or {} to {MAX_LOG_SERVER_COUNT}", ZONES.len()))
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 pub struct LogServerConfig {
     /// The number of servers that the cluster starts.
     pub count: usize,
+    /// The size of each one's journal, which its first start fills with zeros.
+    pub capacity_bytes: u64,
     /// Appended to each one's command line.
     pub args: Vec<String>,
     /// Holds their journals. By default, the cluster's directory.
     pub directory: Option<PathBuf>,
     /// Servers that are already running, and accept the cluster's token.
     pub external_urls: Vec<String>,
+}
+
+impl Default for LogServerConfig {
+    fn default() -> Self {
+        Self { count: 0, capacity_bytes: 256 << 20, args: Vec::new(), directory: None, external_urls: Vec::new() }
+    }
 }
 
 /// Everything that starts a server's process, the same on each restart.
@@ -78,6 +86,7 @@ impl LogServer {
             .with_context(|| format!("{name} cannot listen on port {port_number}, from {}", port_path.display()))?;
         fs::write(&port_path, port.address().port().to_string())?;
         let mut args = vec![format!("--listen={}", port.address()), format!("--zone={zone}")];
+        args.push(format!("--capacity={}", config.log_servers.capacity_bytes));
         args.extend(config.log_servers.args.iter().cloned());
         let (binary, token) = (config.host_binary.clone(), config.token.clone());
         let command = ServerCommand { name, binary, args, token, directory };

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use wakedisk_api::DevFile;
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreConfig};
 use wakedisk_dev_store::Settings;
 use wakedisk_host::TerminationSignals;
 
@@ -25,6 +25,10 @@ pub struct DevArgs {
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     log_stores: usize,
+    /// Start this many log servers in three zones, and commit flushes to them
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "log_stores")]
+    #[arg(value_parser = wakedisk_dev_cluster::parse_log_server_count)]
+    log_servers: usize,
     /// Also run a second cluster with its own store and as many hosts, which backs the first one up
     #[arg(long)]
     backup: bool,
@@ -59,6 +63,7 @@ pub async fn run(args: DevArgs) -> Result<()> {
         first_host_port: args.port,
         host_args: args.host_args,
         log_store_count: args.log_stores,
+        log_servers: LogServerConfig { count: args.log_servers, ..LogServerConfig::default() },
         store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
         directory: args.dir,
         ..ClusterConfig::new(std::env::current_exe()?)
@@ -99,9 +104,13 @@ async fn stop_cluster(cluster: Cluster) -> Result<()> {
 
 fn describe_processes(cluster: &Cluster) -> String {
     let store_pid = cluster.store_process().map(|process| process.pid()).unwrap_or_default();
-    let mut text = format!("{:<10} {}  pid {store_pid}\n", "dev-store", cluster.store_access().endpoint);
+    let mut text = format!("{:<13} {}  pid {store_pid}\n", "dev-store", cluster.store_access().endpoint);
     for host in cluster.get_hosts() {
-        text += &format!("{:<10} {}  pid {}\n", host.name(), host.client().api_url(), host.get_process().pid());
+        text += &format!("{:<13} {}  pid {}\n", host.name(), host.client().api_url(), host.get_process().pid());
+    }
+    for server in cluster.log_servers() {
+        let (url, pid) = (server.get_url(), server.get_process().pid());
+        text += &format!("{:<13} {url}  pid {pid}  {}\n", server.name(), server.zone());
     }
     text
 }

@@ -1,4 +1,4 @@
-//! What changes for a period of `bench flush`: the load's rate, the link, or the store's responses.
+//! What changes for a period of `bench flush`: the load's rate, the link, the store's responses, or the log servers.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::sleep_until;
+use wakedisk_dev_cluster::ZONES;
 use wakedisk_dev_store::{DEFAULT_BUCKET, Fault, FaultKind, LinkRate, Settings};
 
 use crate::load::{Load, parse_number};
+use crate::log_servers::LogServerFault;
 use crate::setup::Setup;
 
 #[derive(Debug, Clone, clap::Args)]
@@ -30,6 +32,9 @@ pub struct DisturbanceArgs {
     /// During the disturbance, this partition of the main bucket leaves all requests unanswered
     #[arg(long, value_name = "INDEX", requires = "disturbance_at", conflicts_with = "slow_down_fraction")]
     silent_partition: Option<u64>,
+    /// During the disturbance, the --log-servers of the first host's zone have this fault
+    #[arg(long, value_enum, value_name = "FAULT", requires_all = ["disturbance_at", "log_servers"])]
+    log_server_fault: Option<LogServerFault>,
     /// Capacity of the link during the disturbance
     #[arg(long, value_name = "RATE", requires_all = ["disturbance_at", "load_link_rate"])]
     disturbed_link_rate: Option<LinkRate>,
@@ -59,6 +64,7 @@ impl DisturbanceArgs {
         text.extend(self.burst_factor.map(|factor| format!(" {factor} times the rate")));
         text.extend(self.slow_down_fraction.map(|fraction| format!(" {fraction} throttled")));
         text.extend(self.silent_partition.map(|index| format!(" partition {index} silent")));
+        text.extend(self.log_server_fault.map(|fault| format!(" log server fault {fault:?}").to_lowercase()));
         text.extend(self.disturbed_link_rate.map(|rate| format!(" link {rate}")));
         text
     }
@@ -88,6 +94,9 @@ impl DisturbanceArgs {
         if self.disturbed_link_rate.is_some() {
             self.set_link_rate(setup, self.disturbed_link_rate).await?;
         }
+        if let Some(fault) = self.log_server_fault {
+            fault.inject(setup.get_cluster()?, ZONES[0])?;
+        }
         let mut fault_id = None;
         let throttling = self.slow_down_fraction.map(|share| Fault::new(FaultKind::SlowDown).with_probability(share));
         let silence =
@@ -98,6 +107,9 @@ impl DisturbanceArgs {
         }
         sleep_until(period.end.into()).await;
         load.set_rate_factor(1.0);
+        if let Some(fault) = self.log_server_fault {
+            fault.remove(setup.get_cluster()?, ZONES[0]).await?;
+        }
         if self.disturbed_link_rate.is_some() {
             self.set_link_limited(setup, true).await?;
         }

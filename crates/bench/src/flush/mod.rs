@@ -107,7 +107,7 @@ impl Report {
     }
 
     /// Adds the latencies of the flushes with a write that were scheduled within `period`, if there are any.
-    fn add_flush_period(&mut self, name: &str, samples: &[FlushSample], period: &Range<Instant>) {
+    pub(crate) fn add_flush_period(&mut self, name: &str, samples: &[FlushSample], period: &Range<Instant>) {
         let selected = samples.iter().filter(|sample| sample.is_write_scheduled_in(period));
         let histogram: LatencyHistogram = selected.map(FlushSample::get_latency).collect();
         if histogram.count() > 0 {
