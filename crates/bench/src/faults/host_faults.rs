@@ -32,6 +32,8 @@ pub struct Links {
     pub store: Link,
     /// Notified when `peers` carries a request for a share of another host's takeover.
     pub share_requests: Arc<Notify>,
+    /// Notified just after the host is killed, so that a zone can be lost with it.
+    pub host_kills: Arc<Notify>,
 }
 
 impl Links {
@@ -212,6 +214,7 @@ async fn apply_fault(
     match fault {
         HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
             host.kill();
+            links.host_kills.notify_waiters();
             if matches!(fault, HostFault::Destroy) {
                 host.host.wipe_cache()?;
             }

@@ -1,4 +1,4 @@
-//! TCP relays that partition a host from its peers or from the store.
+//! TCP relays that partition a host from its peers or from the store, and a log server from the hosts.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ pub enum LinkState {
     Connected,
     /// Bytes are delivered only once the link is connected again.
     Blocked,
+    /// Like `Blocked` for a random half of the connections.
+    PartlyBlocked,
     /// Connections are closed at once.
     Refusing,
 }
@@ -37,7 +39,9 @@ async fn relay_connection(
         }
     });
     let mut copy = std::pin::pin!(tokio::io::copy_bidirectional_with_sizes(&mut client, &mut server, 65536, 65536));
-    while *state.wait_for(|&state| state != LinkState::Blocked).await? == LinkState::Connected {
+    let is_selected = rand::random();
+    let is_blocked = |state| state == LinkState::Blocked || state == LinkState::PartlyBlocked && is_selected;
+    while *state.wait_for(|&state| !is_blocked(state)).await? != LinkState::Refusing {
         tokio::select! {
             result = &mut copy => return Ok(result.map(drop)?),
             _ = state.changed() => {}
@@ -46,14 +50,14 @@ async fn relay_connection(
     Ok(())
 }
 
-/// Relays the connections of `listener` to the HTTP server at `url`, as far as `link` allows.
+/// Relays the connections of `listener` to the server at `url`, as far as `link` allows.
 pub async fn relay_connections(
     listener: TcpListener,
     url: &str,
     link: &Link,
     share_requests: Arc<Notify>,
 ) -> Result<()> {
-    let address = url.trim_start_matches("http://").trim_end_matches('/');
+    let address = url.split_once("://").map_or(url, |(_, address)| address).trim_end_matches('/');
     let mut relays = JoinSet::new();
     loop {
         let (client, _) = listener.accept().await?;

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::Client;
@@ -30,13 +30,16 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// It exceeds any one fault of the store, for which an upgrade waits.
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The hosts' counters that show which paths a campaign has reached, and their names in the report.
-const COUNTED_METRICS: [(&str, &str); 7] = [
+const COUNTED_METRICS: [(&str, &str); 10] = [
     ("repacked_shares", "repacked_share"),
     ("interim_checkpoints", "interim_checkpoint"),
     ("recoveries", "recovery"),
     ("reattachments", "reattachment"),
     ("log_store_fallback_records", "fallback_record"),
     ("log_store_spilled_records", "spilled_record"),
+    ("log_server_batches", "log_server_batch"),
+    ("log_server_fallback_records", "log_server_fallback_record"),
+    ("log_server_failures", "log_server_failure"),
     ("memory_delayed_writes", "delayed_write"),
 ];
 
@@ -281,17 +284,19 @@ pub struct Machine {
     pub load: LoadArgs,
     pub rollout: Option<Rollout>,
     pub seed: u64,
+    pub host_kills: Arc<Notify>,
 }
 
 impl Machine {
     /// Runs the guests and injects faults until `stop`. Every guest must then commit once more.
     pub async fn run(self, stream: Arc<RecordStream>, stop: CancellationToken) -> Result<()> {
-        let Self { cluster, store, listener, advertise_url, disk_count, load, rollout, seed } = self;
+        let Self { cluster, store, listener, advertise_url, disk_count, load, rollout, seed, host_kills } = self;
         let rollout = rollout.map(Arc::new);
         let links = Links {
             peers: Link::new(LinkState::Connected),
             store: Link::new(LinkState::Connected),
             share_requests: Arc::default(),
+            host_kills,
         };
         let store_listener = TcpListener::bind("127.0.0.1:0").await?;
         let relayed_store =

@@ -12,6 +12,7 @@ mod operator;
 mod overload;
 mod record;
 mod rollout;
+mod server_faults;
 mod store_faults;
 mod stray_host;
 #[cfg(test)]
@@ -21,6 +22,7 @@ mod zone_faults;
 
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,15 +31,17 @@ use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{FsckRequest, Protocol, TOKEN_VARIABLE, read_token_variable};
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreAccess, StoreConfig};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
 use self::guests::{GuestArgs, Guests, format_disk_name};
 use self::machine::{LoadArgs, Machine, SupervisedHost};
 use self::record::{RecordStream, Recorder};
 use self::rollout::Rollout;
+use self::server_faults::ServerFaults;
 use crate::report::Report;
 use crate::setup::collect_concurrently;
 
@@ -52,6 +56,10 @@ pub struct FaultsArgs {
     /// Number of hosts, each with its own guests
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..=100))]
     hosts: u16,
+    /// Start this many log servers in three zones, commit flushes to them, and inject their faults
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_server_count)]
+    #[arg(conflicts_with_all = ["log_stores", "log_server_urls", "previous_binary"])]
+    log_servers: usize,
     #[command(flatten)]
     common: CommonArgs,
     #[command(flatten)]
@@ -82,6 +90,10 @@ struct CommonArgs {
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     log_stores: usize,
+    /// Commit flushes to this running log server, which accepts WAKEDISK_TOKEN and gets no faults; repeatable
+    #[arg(long = "log-server", value_name = "URL", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["log_stores", "previous_binary"])]
+    log_server_urls: Vec<String>,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     host_args: Vec<String>,
@@ -95,7 +107,7 @@ struct ScheduleArgs {
     /// Time for which faults are injected
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Mean time between faults of the store
+    /// Mean time between faults of the store, and between those of the log stores or log servers
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     store_fault_interval: Duration,
     /// What happens to one of the --log-stores
@@ -164,9 +176,20 @@ struct Campaign {
     directory: PathBuf,
     store_endpoint: String,
     token: String,
+    host_kills: Arc<Notify>,
 }
 
 impl Campaign {
+    fn new(args: &CommonArgs, directory: PathBuf, store_endpoint: &str, token: String) -> Self {
+        Self {
+            args: args.clone(),
+            directory,
+            store_endpoint: store_endpoint.to_owned(),
+            token,
+            host_kills: Arc::default(),
+        }
+    }
+
     /// The `name` of a machine is also its access key id.
     fn build_store_access(&self, name: &str) -> StoreAccess {
         StoreAccess {
@@ -184,6 +207,7 @@ impl Campaign {
             host_name_prefix: name.to_owned(),
             token: self.token.clone(),
             log_store_count: self.args.log_stores,
+            log_servers: LogServerConfig { external_urls: self.args.log_server_urls.clone(), ..defaults.log_servers },
             host_args: workload::complete_host_args(&self.args.host_args),
             // Earlier releases refuse the flag.
             host_variables: vec![("WAKEDISK_ALLOW_CLEARTEXT_TOKENS".to_owned(), "true".to_owned())],
@@ -221,6 +245,7 @@ impl Campaign {
             load: load.clone(),
             rollout,
             seed: FxBuildHasher.hash_one((self.args.seed, name)),
+            host_kills: self.host_kills.clone(),
         };
         RecordStream::run_with(recorder, async |stream| machine.run(stream, stop).await).await
     }
@@ -237,7 +262,7 @@ impl Campaign {
     }
 
     /// Reads every disk on a new host with an empty cache, and runs fsck.
-    async fn read_back_disks(&self, stream: std::sync::Arc<RecordStream>) -> Result<()> {
+    async fn read_back_disks(&self, stream: Arc<RecordStream>) -> Result<()> {
         let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[], false).await?;
         let args = GuestArgs { bulk_percent: 0, protocols: vec![Protocol::Nbd], request_deadline: None };
         let guests = Guests::new(host.clone(), stream.clone(), args);
@@ -250,12 +275,50 @@ impl Campaign {
         host.shut_down(&stream).await
     }
 
+    /// Injects the faults that belong to no machine, until `stop`.
+    async fn inject_shared_faults(
+        &self,
+        stream: &RecordStream,
+        machine_names: &[String],
+        schedule: ScheduleArgs,
+        server_faults: Option<&ServerFaults<'_>>,
+        stop: &CancellationToken,
+    ) -> Result<()> {
+        let control = ControlClient::new(&self.store_endpoint);
+        let (interval, seed) = (schedule.store_fault_interval, self.args.seed);
+        let zone_faults = async {
+            match server_faults {
+                Some(faults) => faults.inject_faults(stream, interval, seed, stop).await,
+                None if self.args.log_stores == 0 => Ok(()),
+                None => {
+                    zone_faults::inject_zone_faults(&control, stream, schedule.zone_loss, interval, seed, stop).await
+                }
+            }
+        };
+        // Earlier releases took a proxy's response for the store's, and lost flushes.
+        let has_proxy = self.args.previous_binary.is_none();
+        let store_faults =
+            store_faults::inject_store_faults(&control, stream, machine_names, interval, seed, has_proxy, stop);
+        let overloads = async {
+            let Some(interval) = schedule.overload_interval else { return Ok(()) };
+            overload::inject_overloads(&control, stream, interval, seed, stop).await
+        };
+        let stray_hosts = async {
+            let Some(interval) = schedule.stray_host_interval else { return Ok(()) };
+            let original = (self.build_cluster_config("stray")?, self.build_store_access("stray"));
+            stray_host::run_stray_hosts(original, stream, machine_names, self.args.disks, interval, stop).await
+        };
+        tokio::try_join!(store_faults, zone_faults, overloads, stray_hosts)?;
+        control.clear_faults().await
+    }
+
     /// Records `run_machines` and any remote machines under store faults, reads everything back and checks the record.
     async fn record_and_check(
         &self,
         listener: TcpListener,
         machine_names: &[String],
         schedule: ScheduleArgs,
+        server_faults: Option<&ServerFaults<'_>>,
         run_machines: impl AsyncFnOnce(&str, CancellationToken) -> Result<()>,
     ) -> Result<Report> {
         let path = self.directory.join(RECORD_FILE_NAME);
@@ -264,32 +327,7 @@ impl Campaign {
         self.create_disks().await?;
         let stop = CancellationToken::new();
         let inject_faults = RecordStream::run_with(&address, async |stream| {
-            let control = ControlClient::new(&self.store_endpoint);
-            let (interval, seed) = (schedule.store_fault_interval, self.args.seed);
-            let zone_faults = async {
-                match self.args.log_stores {
-                    0 => Ok(()),
-                    _ => {
-                        zone_faults::inject_zone_faults(&control, &stream, schedule.zone_loss, interval, seed, &stop)
-                            .await
-                    }
-                }
-            };
-            // Earlier releases took a proxy's response for the store's, and lost flushes.
-            let has_proxy = self.args.previous_binary.is_none();
-            let store_faults =
-                store_faults::inject_store_faults(&control, &stream, machine_names, interval, seed, has_proxy, &stop);
-            let overloads = async {
-                let Some(interval) = schedule.overload_interval else { return Ok(()) };
-                overload::inject_overloads(&control, &stream, interval, seed, &stop).await
-            };
-            let stray_hosts = async {
-                let Some(interval) = schedule.stray_host_interval else { return Ok(()) };
-                let original = (self.build_cluster_config("stray")?, self.build_store_access("stray"));
-                stray_host::run_stray_hosts(original, &stream, machine_names, self.args.disks, interval, &stop).await
-            };
-            tokio::try_join!(store_faults, zone_faults, overloads, stray_hosts)?;
-            control.clear_faults().await
+            self.inject_shared_faults(&stream, machine_names, schedule, server_faults, &stop).await
         });
         let wait_for_end = async {
             tokio::time::sleep(schedule.duration).await;
@@ -307,6 +345,10 @@ impl Campaign {
         recorder.finish()?;
         result.and_then(|()| check::check_record(&path))
     }
+}
+
+fn read_token() -> Result<String> {
+    read_token_variable()?.with_context(|| format!("{TOKEN_VARIABLE} is not set"))
 }
 
 async fn bind_listener(address: &str) -> Result<TcpListener> {
@@ -331,16 +373,24 @@ async fn run_in_directory(
 }
 
 async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Report> {
-    let store = Cluster::start(ClusterConfig {
+    let defaults = ClusterConfig::new(std::env::current_exe()?);
+    let cluster = Cluster::start(ClusterConfig {
         host_count: 0,
+        host_binary: args.common.host_binary.clone().unwrap_or(defaults.host_binary),
+        token: if args.common.log_server_urls.is_empty() { defaults.token } else { read_token()? },
         log_store_count: args.common.log_stores,
+        log_servers: LogServerConfig { count: args.log_servers, ..defaults.log_servers },
         store: StoreConfig::InMemory(args.store),
         directory: Some(directory.clone()),
-        ..ClusterConfig::new(std::env::current_exe()?)
+        ..defaults
     });
-    let store = store.await?;
-    let (store_endpoint, token) = (store.store_access().endpoint.clone(), store.token().to_owned());
-    let campaign = Campaign { args: args.common.clone(), directory, store_endpoint, token };
+    let cluster = cluster.await?;
+    let mut campaign =
+        Campaign::new(&args.common, directory, &cluster.store_access().endpoint, cluster.token().to_owned());
+    let backend = Box::new(campaign.build_store_access("observer").connect()?);
+    let server_faults = ServerFaults::start(cluster.log_servers(), backend, campaign.host_kills.clone()).await?;
+    campaign.args.log_server_urls.extend(server_faults.list_urls());
+    let server_faults = (args.log_servers > 0).then_some(&server_faults);
     let names: Vec<String> = (0..args.hosts).map(|index| format!("m{index}")).collect();
     let run_machines = async |recorder: &str, stop: CancellationToken| {
         let machines = names.iter().map(async |name| {
@@ -349,13 +399,14 @@ async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Rep
         });
         try_join_all(machines).await.map(drop)
     };
-    campaign.record_and_check(bind_listener("127.0.0.1:0").await?, &names, args.schedule, run_machines).await
+    campaign
+        .record_and_check(bind_listener("127.0.0.1:0").await?, &names, args.schedule, server_faults, run_machines)
+        .await
 }
 
 pub async fn run(args: FaultsArgs) -> Result<Report> {
     let build_campaign = |common: &CommonArgs, store_endpoint: &str, directory| {
-        let token = read_token_variable()?.with_context(|| format!("{TOKEN_VARIABLE} is not set"))?;
-        anyhow::Ok(Campaign { args: common.clone(), directory, store_endpoint: store_endpoint.to_owned(), token })
+        anyhow::Ok(Campaign::new(common, directory, store_endpoint, read_token()?))
     };
     match &args.role {
         None => {
@@ -365,7 +416,9 @@ pub async fn run(args: FaultsArgs) -> Result<Report> {
         Some(Role::Record { listen, store_endpoint, machines, common, schedule }) => {
             let record = async |directory| {
                 let campaign = build_campaign(common, store_endpoint, directory)?;
-                campaign.record_and_check(bind_listener(listen).await?, machines, *schedule, async |_, _| Ok(())).await
+                campaign
+                    .record_and_check(bind_listener(listen).await?, machines, *schedule, None, async |_, _| Ok(()))
+                    .await
             };
             run_in_directory(common.dir.as_deref(), record).await
         }
