@@ -7,7 +7,7 @@ use az::CheckedAs;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::histogram::LatencyHistogram;
+use crate::histogram::{LatencyHistogram, LatencySummary};
 
 /// One measurement, with the rule that merges it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -72,6 +72,13 @@ impl Report {
     pub fn get_value(&self, name: &str) -> Option<f64> {
         self.figures.iter().find_map(|(figure_name, figure)| match figure {
             Figure::Sum(value) | Figure::Max(value) if figure_name == name => Some(*value),
+            _ => None,
+        })
+    }
+
+    pub fn get_latency(&self, name: &str) -> Option<LatencySummary> {
+        self.figures.iter().find_map(|(figure_name, figure)| match figure {
+            Figure::Latency(histogram) if figure_name == name => Some(histogram.summarize()),
             _ => None,
         })
     }

@@ -1,4 +1,4 @@
-//! `wakedisk demo`: exercises the promises on a temporary cluster and prints the figures.
+//! `wakedisk demo`: exercises the promises on a temporary cluster and compares the flush latency of its two logs.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,11 @@ const DISK_SIZE: u64 = 200 << 30;
 const TRACE_NAME: &str = "sqlite-wal";
 const REPLAY_DURATION: Duration = Duration::from_secs(5);
 const OUTAGE_DURATION: Duration = Duration::from_secs(2);
+const LOG_SERVER_FLAGS: &[&str] = &["--log-servers=3", "--log-server-capacity=256M"];
+/// The names and the flags of `bench flush`.
+const COMPARED_LOGS: [(&str, &[&str]); 2] = [("Bucket alone", &[]), ("With log servers", LOG_SERVER_FLAGS)];
+const COMPARED_LOADS: [(&str, &[&str]); 2] =
+    [("One guest, serially", &["--disks=1"]), ("100 guests, 1,000/s", &["--disks=100", "--rate=10"])];
 
 struct Demo {
     setup: Setup,
@@ -32,6 +37,13 @@ fn print_result(description: &str) -> Result<()> {
 }
 
 impl Demo {
+    /// Starts three hosts with `flags`, and creates the disk.
+    async fn start(flags: &[&str]) -> Result<Self> {
+        let setup = Setup::start(&parse_args(&[&["--hosts=3"], flags].concat())).await?;
+        setup.get_client(0)?.create_disk(DISK_NAME, DISK_SIZE).await?;
+        Ok(Self { setup, recorder: Recorder::new()? })
+    }
+
     async fn wake_disk(&self, host_index: usize, force: bool) -> Result<Guest> {
         let start_time = Instant::now();
         let disk = self.setup.wake_disk(DISK_NAME, host_index, force).await?;
@@ -91,10 +103,9 @@ impl Demo {
 
 async fn show_promises() -> Result<()> {
     print_text("1. Start 3 hosts and an S3 server that takes 20 to 200 ms per request.")?;
-    let demo = Demo { setup: Setup::start(&parse_args(&["--hosts=3"])).await?, recorder: Recorder::new()? };
+    let demo = Demo::start(&[]).await?;
 
-    print_step(&format!("2. Create a disk of {} and wake it.", format_size(DISK_SIZE)))?;
-    demo.setup.get_client(0)?.create_disk(DISK_NAME, DISK_SIZE).await?;
+    print_step(&format!("2. Wake a new disk of {}.", format_size(DISK_SIZE)))?;
     let guest = demo.wake_disk(0, false).await?;
 
     print_step("3. Replay a recorded SQLite job over NBD, and destroy the host in the middle of it.")?;
@@ -111,10 +122,37 @@ async fn show_promises() -> Result<()> {
     demo.take_disk_from_paused_host(&guest, 2).await
 }
 
+async fn show_zone_loss() -> Result<()> {
+    print_step("7. Repeat steps 3 and 4 with three log servers, and destroy the one in the host's zone too.")?;
+    let demo = Demo::start(LOG_SERVER_FLAGS).await?;
+    demo.destroy_host_during_replay(&demo.wake_disk(0, false).await?).await?;
+    let server = &demo.setup.get_cluster()?.log_servers()[0];
+    server.destroy()?;
+    print_result(&format!("sent SIGKILL to {} and deleted its journal", server.name()))?;
+    demo.verify_disk(&demo.wake_disk(1, true).await?).await
+}
+
+/// Prints a row for each log. Every run verifies its data on a new host.
+async fn compare_logs() -> Result<()> {
+    print_step("8. Time a write of 16 KiB and its flush with `wakedisk bench flush`: p50 / p99 in milliseconds.")?;
+    let print_row = |name: &str, cells: &[String]| print_result(&format!("{name:<18}{:>22}{:>22}", cells[0], cells[1]));
+    print_row("", &COMPARED_LOADS.map(|(name, _)| name.to_owned()))?;
+    for (log_name, log_flags) in COMPARED_LOGS {
+        let mut cells = Vec::new();
+        for (_, load_flags) in COMPARED_LOADS {
+            let flags = [&["--duration=2s", "--warm-up=1s", "--fast-verify"], log_flags, load_flags].concat();
+            let latency = flush::run(parse_args(&flags)).await?.get_latency("flush_latency_ms");
+            let latency = latency.context("no flush began during the measurement")?;
+            cells.push(format!("{:.2} / {:.2}", latency.p50, latency.p99));
+        }
+        print_row(log_name, &cells)?;
+    }
+    Ok(())
+}
+
 pub async fn run() -> Result<()> {
     show_promises().await?;
-    let args = ["--duration=5s", "--warm-up=1s"];
-    print_step(&format!("7. Measure 100 disks on one host: wakedisk bench flush {}", args.join(" ")))?;
-    flush::run(parse_args(&args)).await?.to_string().lines().try_for_each(print_result)?;
+    show_zone_loss().await?;
+    compare_logs().await?;
     print_step("Every check passed. All processes are stopped and their files deleted.")
 }

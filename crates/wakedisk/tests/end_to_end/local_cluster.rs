@@ -90,7 +90,7 @@ async fn dev_listens_on_the_given_ports_and_refuses_occupied_ones() {
 fn demo_passes_its_checks_and_cleans_up() {
     let directory = tempfile::tempdir().unwrap();
     let output = read_stdout(&mut build_command(directory.path(), "demo"));
-    assert!(output.contains("0 violations") && output.contains("flush_latency_ms"), "{output}");
+    assert!(output.matches("0 violations").count() == 3 && output.contains("With log servers"), "{output}");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
 }
 
