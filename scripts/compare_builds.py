@@ -2,6 +2,7 @@
 """Times every job that users wait for with two builds, on each kind of log, and marks the regressions.
 
 The builds alternate. The new one generates the load and runs the store for both, and every run verifies its data.
+An old build without log servers uses log stores in their rows. The exit status is 1 if any run failed.
 """
 
 import argparse
@@ -13,7 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import product
 
-LOG_OPTIONS = {"bucket": [], "stores": ["--log-stores=3"]}
+LOG_OPTIONS = {
+    "bucket": [],
+    "stores": ["--log-stores=3"],
+    "servers": ["--log-servers=3", "--log-server-capacity=1G"],
+}
 REGRESSION_FACTOR = 1.1
 RUN_TIMEOUT_SECONDS = 900
 
@@ -107,7 +112,9 @@ def run_benchmark(case: Case, generator: str, host_binary: str) -> dict[str, flo
         check=False,
     )
     if result.returncode != 0:
-        sys.exit(f"{' '.join(command)} failed:\n{result.stderr[-2000:]}")
+        raise subprocess.SubprocessError(
+            f"{' '.join(command)} failed:\n{result.stderr[-2000:]}"
+        )
     report = json.loads(result.stdout)["figures"]
 
     def get_value(figure: str) -> float:
@@ -117,13 +124,29 @@ def run_benchmark(case: Case, generator: str, host_binary: str) -> dict[str, flo
     return {figure: get_value(figure) for figure in job.figures}
 
 
-def measure_case(case: Case, args: argparse.Namespace) -> Samples:
-    samples: Samples = {figure: ([], []) for figure in case[0].figures}
-    binaries = [args.old_binary, args.new_binary]
-    for _, index in product(range(args.rounds), range(len(binaries))):
-        for figure, value in run_benchmark(
-            case, args.new_binary, binaries[index]
-        ).items():
+def has_log_servers(binary: str) -> bool:
+    return "--log-server " in subprocess.check_output(
+        [binary, "host", "--help"], text=True
+    )
+
+
+def measure_case(case: Case, args: argparse.Namespace) -> Samples | None:
+    """Returns None after it has printed a failure."""
+    job, log = case
+    old_log = (
+        "stores" if log == "servers" and not has_log_servers(args.old_binary) else log
+    )
+    builds = [((job, old_log), args.old_binary), (case, args.new_binary)]
+    samples: Samples = {figure: ([], []) for figure in job.figures}
+    for _, (index, (build_case, binary)) in product(
+        range(args.rounds), enumerate(builds)
+    ):
+        try:
+            values = run_benchmark(build_case, args.new_binary, binary)
+        except subprocess.SubprocessError as error:
+            print(f"{job.name} {log}: FAILED: {error}", flush=True)
+            return None
+        for figure, value in values.items():
             samples[figure][index].append(value)
     return samples
 
@@ -150,13 +173,16 @@ def print_rows(case: Case, samples: Samples) -> None:
 def main() -> None:
     args = parse_arguments()
     jobs = [job for job in JOBS if not args.job or job.name in args.job]
+    has_failed = False
     for is_cpu_bound, worker_count in [(False, args.parallel), (True, 1)]:
         selected_jobs = [job for job in jobs if job.is_cpu_bound == is_cpu_bound]
         cases: list[Case] = list(product(selected_jobs, args.log or LOG_OPTIONS))
         with ThreadPoolExecutor(worker_count) as executor:
             results = executor.map(lambda case: measure_case(case, args), cases)
             for case, samples in zip(cases, results, strict=True):
-                print_rows(case, samples)
+                has_failed |= samples is None
+                print_rows(case, samples or {})
+    sys.exit(has_failed)
 
 
 if __name__ == "__main__":
