@@ -29,3 +29,17 @@ fn operators_find_no_request_that_takes_effect_late() {
         assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
     }
 }
+
+#[test]
+fn campaign_with_log_server_faults_finds_no_broken_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --log-servers 3 --duration 30s --hosts 3 --disks 16 --guests 4 --session-duration 5s \
+                        --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    let figures = report["figures"].as_object().unwrap();
+    assert!(figures.keys().any(|name| name.starts_with("fault_log_server_")), "{report}");
+    for name in ["log_server_batch_count", "flush_after_write_count", "verified_block_count"] {
+        assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
+    }
+}

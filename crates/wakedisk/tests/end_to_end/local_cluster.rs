@@ -25,7 +25,11 @@ pub fn read_json(command: &mut Command) -> Value {
 
 /// Returns the process of `wakedisk dev` and the pids of its children.
 pub async fn start_dev(directory: &Path, log_name: &str) -> (Process, Vec<u32>) {
-    let command = build_command(directory, "dev --hosts 2 --dir state --latency 0");
+    start_dev_with_flags(directory, log_name, "").await
+}
+
+async fn start_dev_with_flags(directory: &Path, log_name: &str, flags: &str) -> (Process, Vec<u32>) {
+    let command = build_command(directory, &format!("dev --hosts 2 --dir state --latency 0 {flags}"));
     let process = Process::spawn("dev", command, &directory.join(log_name)).unwrap();
     process.wait_until_ready(|| async { process.read_log_tail().contains("is ready") }).await.unwrap();
     let pids = process.read_log_tail().lines().filter_map(|line| line.split_once("  pid ")?.1.parse().ok()).collect();
@@ -56,6 +60,41 @@ async fn dev_keeps_its_disks_and_leaves_no_process() {
     // An exited process that nobody has reaped has no resident memory.
     let has_exited = |&pid: &u32| ResourceUsage::read(pid).unwrap_or_default().resident_bytes == 0;
     wait_until("the exit of the store and the hosts", async || pids.iter().all(has_exited)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dev_recovers_a_flush_from_its_log_servers_after_a_kill() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let (process, pids) = start_dev_with_flags(directory, "first.log", "--log-servers 3").await;
+    assert_eq!(pids.len(), 6);
+    read_stdout(&mut build_command(directory, "create disk --size 1G"));
+    wake_and_connect(directory).await.write_fua(0, "kept".into()).await.unwrap();
+    process.kill();
+    let has_exited = |&pid: &u32| ResourceUsage::read(pid).unwrap_or_default().resident_bytes == 0;
+    wait_until("the exit of the cluster's processes", async || pids.iter().all(has_exited)).await;
+
+    let _dev = start_dev_with_flags(directory, "second.log", "--log-servers 3").await;
+    read_stdout(&mut build_command(directory, "wake disk --force --on host-1"));
+    assert_eq!(wake_and_connect(directory).await.read(0, 4).await.unwrap(), "kept");
+}
+
+#[test]
+fn benchmarks_verify_their_data_after_the_loss_of_a_zone_of_log_servers() {
+    let directory = tempfile::tempdir().unwrap();
+    let flush =
+        "flush --disks 4 --rate 50 --duration 3s --disturbance-at 1s --disturbance-duration 1s --log-server-fault";
+    for (command, figure) in [
+        (format!("{flush} stop"), "flush_latency_during_ms"),
+        (format!("{flush} destroy"), "flush_latency_during_ms"),
+        ("takeover --disks 3 --other-disks 2 --lose-zone".to_owned(), "other_flush_latency_during_ms"),
+    ] {
+        let command_line =
+            format!("bench {command} --warm-up 1s --latency 5ms --log-servers 3 --log-server-capacity 64M");
+        let figures = &read_json(&mut build_command(directory.path(), &command_line))["figures"];
+        assert!(figures[figure]["count"].as_u64() > Some(0), "{command}: {figures}");
+        assert!(figures["verified_block_count"].as_f64() > Some(0.0), "{command}: {figures}");
+    }
 }
 
 fn reserve_consecutive_ports() -> [ReservedPort; 2] {
