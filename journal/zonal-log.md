@@ -61,3 +61,17 @@ another server: in a test, its takeover deleted the original's records, and the 
 Adding the endpoint to the keys would make takeovers fail between hosts that reach one server by different endpoints. Seals
 and reads lose nothing, so the descriptor records the endpoint, and only deletion requires it to match. Two servers that
 are reached by the same endpoint, such as a local proxy, are still not told apart.
+
+## The default budget with three copies
+
+The third copy cut the bytes that 400 PUTs/s allow from 50 to 34 MB/s, and 5,000 flushes/s of 16 KiB have 41. The rest spilled to the main
+bucket. `bench flush --log-stores 3 --rate 50`, three runs each on a busy machine; the last three rows ran at the same time.
+
+| Budget | p50, ms | p99, ms | Log stores, $ a month at this load |
+|---|---|---|---|
+| 400 | 30.0, 30.0, 31.0 | 219, 220, 225 | 1,190 |
+| 400 in 0.3.0, with two copies | 17.7, 17.8, 18.1 | 28, 29, 31 | 1,190 |
+| 600 | 18.3, 18.4, 18.8 | 36, 40, 40 | 1,790 |
+| **700** | **16.2, 16.4, 16.7** | **28, 28, 36** | 2,085 |
+
+600 restores the number of batches, but each now waits for the slowest of three stores, so it takes 700 to match 0.3.0. A lighter load costs less.
