@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -130,6 +130,14 @@ impl Client {
         &self,
         path: &str,
         body: &impl Serialize,
+        on_progress: impl FnMut(T),
+    ) -> Result<T, ApiError> {
+        self.follow_lines(self.build_request(Method::POST, path).json(body), on_progress).await
+    }
+
+    pub(crate) async fn follow_lines<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
         mut on_progress: impl FnMut(T),
     ) -> Result<T, ApiError> {
         let describe_loss = |cause: &str| {
@@ -138,15 +146,19 @@ impl Client {
                 format!("the host at {} {cause} before it finished", self.api_url()),
             )
         };
-        let request = self.build_request(Method::POST, path).json(body).timeout(STREAM_TIMEOUT);
+        let request = request.timeout(STREAM_TIMEOUT);
         let response = tokio::time::timeout(self.timeout(), self.get_response(request)).await;
         let (mut response, mut buffer) = (response.map_err(|_| describe_loss("stopped answering"))??, Vec::new());
         loop {
             let chunk = tokio::time::timeout(self.timeout(), response.chunk()).await;
             let chunk = chunk.map_err(|_| describe_loss("stopped answering"))?;
-            buffer.extend(chunk.ok().flatten().ok_or_else(|| describe_loss("closed the connection"))?);
-            while let Some(end) = buffer.iter().position(|byte| *byte == b'\n') {
-                match serde_json::from_slice(buffer.drain(..=end).as_slice()) {
+            let chunk = chunk.ok().flatten().ok_or_else(|| describe_loss("closed the connection"))?;
+            for piece in chunk.split_inclusive(|byte| *byte == b'\n') {
+                buffer.extend_from_slice(piece);
+                if !piece.ends_with(b"\n") {
+                    continue;
+                }
+                match serde_json::from_slice(&std::mem::take(&mut buffer)) {
                     Ok(Progress::Running(report)) => on_progress(report),
                     Ok(Progress::Finished(report)) => return Ok(report),
                     Ok(Progress::Failed(error)) => return Err(error),

@@ -21,6 +21,7 @@ mod reconnect;
 mod relay;
 pub mod report;
 mod run;
+mod scale;
 pub mod setup;
 mod start;
 mod takeover;
@@ -73,6 +74,8 @@ enum Benchmark {
     Fork(Box<fork::ForkArgs>),
     /// Time from a fork or wake to the first read, in an open loop of sandboxes
     Start(Box<start::StartArgs>),
+    /// Listings, drains, fsck and finalize with millions of disks and purged names
+    Scale(Box<scale::ScaleArgs>),
     /// Check the promises against a record of guests' requests while hosts and the store fail
     Faults(Box<faults::FaultsArgs>),
     /// Fill a running dev-store with sleeping disks and their dead objects
@@ -110,6 +113,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,
         Benchmark::Start(args) => start::run(*args).await?,
+        Benchmark::Scale(args) => scale::run(*args).await?,
         Benchmark::Faults(args) => faults::run(*args).await?,
         Benchmark::Populate(args) => populate::run(*args).await?,
         Benchmark::Age(args) => aged::build::run(args).await?,

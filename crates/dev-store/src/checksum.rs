@@ -15,7 +15,8 @@ pub(crate) const CRC_HEADERS: [(&str, CrcAlgorithm, usize); 3] = [
     ("x-amz-checksum-crc64nvme", CrcAlgorithm::Crc64Nvme, 8),
 ];
 
-pub(crate) fn compute_etag(body: &[u8]) -> String {
+/// Returns the ETag of an object that was uploaded without `Content-MD5`.
+pub fn compute_etag(body: &[u8]) -> String {
     format!("\"{:032x}\"", xxhash_rust::xxh3::xxh3_128(body))
 }
 

@@ -82,6 +82,13 @@ impl ControlClient {
         self.send_request(Method::DELETE, &path, serde_json::to_vec(deletion)?.into()).await.map(drop)
     }
 
+    /// Creates or replaces `objects`, without latency, limits or faults.
+    pub async fn insert_objects(&self, bucket: &str, objects: &[(String, Bytes)]) -> Result<()> {
+        let path = format!("buckets/{}/objects", parse_bucket_name(bucket).map_err(anyhow::Error::msg)?);
+        let objects = Vec::from_iter(objects.iter().map(|(key, body)| (key, hex::encode(body))));
+        self.send_request(Method::POST, &path, serde_json::to_vec(&objects)?.into()).await.map(drop)
+    }
+
     /// Makes each bucket answer under the other's name, until the store restarts.
     pub async fn exchange_buckets(&self, bucket: &str, other: &str) -> Result<()> {
         let [bucket, other] = [bucket, other].map(|name| parse_bucket_name(name).map_err(anyhow::Error::msg));

@@ -22,6 +22,7 @@ mod throttle;
 mod timer;
 mod zonal;
 
+pub use crate::checksum::compute_etag;
 pub use control_client::{ControlClient, Deletion};
 pub use counters::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, Totals};
 pub use fault::{Fault, FaultId, FaultKind};

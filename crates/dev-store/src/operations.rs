@@ -91,6 +91,19 @@ impl Store {
         Ok(self.find_bucket(name)?.delete_objects(|key| deletion.selects_key(key))?)
     }
 
+    /// Creates or replaces `objects`, which are pairs of a key and a body in hexadecimal.
+    pub fn insert_objects(&self, name: &str, objects: Vec<(String, String)>) -> anyhow::Result<()> {
+        let bucket = self.find_bucket(name)?;
+        for (key, body) in objects {
+            let body = Bytes::from(hex::decode(body).with_context(|| format!("the body of {key} is not hexadecimal"))?);
+            let staged = bucket.stage_object(&key, compute_etag(&body), Vec::new(), body)?;
+            bucket
+                .commit_object(staged, None, false)
+                .map_err(|error| anyhow::anyhow!("cannot store {key}: {error:?}"))?;
+        }
+        Ok(())
+    }
+
     pub fn exchange_buckets(&self, name: &str, other_name: &str) -> anyhow::Result<()> {
         let exchanged =
             [(name.to_owned(), self.find_bucket(other_name)?), (other_name.to_owned(), self.find_bucket(name)?)];

@@ -111,6 +111,10 @@ impl Router {
 
     /// Reaches every live shard, even if another one fails.
     async fn broadcast_control(&self, method: &Method, path: &str, body: Bytes) -> Result<Bytes> {
+        anyhow::ensure!(
+            !(method == Method::POST && path.ends_with("/objects")),
+            "a router cannot insert objects in bulk"
+        );
         let clients: Vec<_> =
             self.shards.iter().map(|address| ControlClient::new(&format!("http://{address}"))).collect();
         let results =

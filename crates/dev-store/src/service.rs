@@ -367,6 +367,9 @@ impl Service {
                 validate_fraction(deletion.probability.unwrap_or(1.0))?;
                 self.store.delete_objects(name, &deletion)?;
             }
+            (&Method::POST, ["buckets", name, "objects"]) => {
+                self.store.insert_objects(name, serde_json::from_slice(body)?)?
+            }
             (&Method::POST, ["buckets", name, "exchange", other_name]) => {
                 self.store.exchange_buckets(name, other_name)?
             }

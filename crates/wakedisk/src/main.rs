@@ -40,6 +40,8 @@ enum Command {
     Sleep(ClientCommand<disks::SleepArgs>),
     /// List the disks
     List(ClientCommand<disks::ListArgs>),
+    /// List only the names of the disks, quickly
+    ListNames(ClientCommand<commands::names::ListNamesArgs>),
     /// Show the state of a disk, and why it is stalled
     Status(ClientCommand<commands::status::StatusArgs>),
     /// Set and remove the labels of a disk
@@ -117,6 +119,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Wake(command) => command.run().await,
         Command::Sleep(command) => command.run().await,
         Command::List(command) => command.run().await,
+        Command::ListNames(command) => command.run().await,
         Command::Status(command) => command.run().await,
         Command::Label(command) => command.run().await,
         Command::Limit(command) => command.run().await,

@@ -29,7 +29,7 @@ pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks)).routes(routes!(finalize_bucket))
 }
 
-/// Runs `job` for as long as the client stays connected, and sends it `get_report()` as it goes.
+/// Runs `job` for as long as the client stays connected, and sends it each result of `get_report` as it goes.
 pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     daemon: Arc<Daemon>,
     job: impl Future<Output = HostResult<()>> + Send + 'static,
@@ -38,7 +38,9 @@ pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     let permit = daemon.maintenance_permits.clone().try_acquire_owned().map_err(|_| {
         HostError::new(
             ErrorKind::HostUnavailable,
-            format!("the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck, finalize and backup requests"),
+            format!(
+                "the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck, finalize, list-names and backup requests"
+            ),
         )
     })?;
     let (sender, mut receiver) = mpsc::channel(1);
@@ -48,7 +50,9 @@ pub(super) fn stream_progress<T: Serialize + Send + 'static>(
         let report_progress = async {
             let mut healthy_at = Instant::now();
             loop {
-                drop(sender.try_send(format_line(Progress::Running(get_report()))));
+                if let Ok(slot) = sender.try_reserve() {
+                    slot.send(format_line(Progress::Running(get_report())));
+                }
                 tokio::time::sleep(PROGRESS_INTERVAL).await;
                 match daemon.engine.get_store_error() {
                     None => healthy_at = Instant::now(),

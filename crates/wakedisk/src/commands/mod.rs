@@ -9,6 +9,7 @@ pub mod hosts;
 pub mod lifecycle;
 pub mod lost_log;
 pub mod maintenance;
+pub mod names;
 pub mod status;
 pub mod trace;
 pub mod transfers;
