@@ -112,7 +112,7 @@ impl Engine {
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
         let store = Arc::new(Store::new(backend, environment.clone()).with_capabilities(capabilities));
         let (window, backlog) = (Window::new(), Backlog::new());
-        let hedges = HedgeBudget::new(config.read_hedge_count, store.clone(), window.clone(), backlog.clone());
+        let hedges = HedgeBudget::new(&config, store.clone(), window.clone(), backlog.clone());
 
         let deleter = Deleter::new(store.clone(), environment.clone());
         let gate = FormatGate::new(store.clone());

@@ -112,3 +112,13 @@ async fn never_replaces_partial_version_of_another_writer() {
         assert_eq!(durable_body, old_body.map(Bytes::from));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedged_write_rewrites_its_own_partial_version() {
+    let state = Mutex::default();
+    let backend = Arc::new(CrashingBackend { partial_body: "new".into(), is_partial_version_readable: true, state });
+    let store = Arc::new(Store::new(backend.clone(), Arc::new(wakedisk_test_support::Process::new(0))));
+    let outcome = store.create_hedged(Class::Control.into(), "key", "new".into(), 3).await;
+    assert!(matches!(outcome, WriteOutcome::Written(_)), "outcome={outcome:?}");
+    assert_eq!(backend.state.lock().durable_body, Some("new".into()));
+}

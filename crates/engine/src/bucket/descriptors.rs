@@ -246,6 +246,7 @@ impl DescriptorStore {
     /// Lists the logs that have not been recovered and cleaned up, in order of id.
     pub async fn list_logs(&self, class: Class) -> Vec<LogId> {
         let markers = self.store.list_all(class.into(), keys::LOG_MARKERS_PREFIX, None).await;
+        self.hedges.set_host_count(markers.len());
         markers.iter().filter_map(|marker| keys::parse_log_marker_key(&marker.key)).collect()
     }
 }

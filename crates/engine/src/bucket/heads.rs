@@ -98,7 +98,7 @@ pub(crate) struct HeadStore {
     pub(super) store: Arc<Store>,
     gate: Arc<FormatGate>,
     pub index_writer: Arc<IndexWriter>,
-    hedges: Arc<HedgeBudget>,
+    pub hedges: Arc<HedgeBudget>,
     pub(super) environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
     snapshots_per_page: usize,
@@ -258,8 +258,9 @@ impl HeadStore {
     }
 
     pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
-        let copy_count = self.hedges.choose_copy_count(requester.class, 0);
-        let object = self.store.get_hedged(requester, &keys::format_head_key(key), None, copy_count).await;
+        let object_key = keys::format_head_key(key);
+        let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key);
+        let object = self.store.get_hedged(requester, &object_key, None, copy_count).await;
         object.map(|object| StoredHead::decode(key, object)).transpose()
     }
 
@@ -412,7 +413,8 @@ impl HeadStore {
         protocol::head::prepare_creation(&mut head);
         let object_key = keys::format_head_key(&key);
         let body = self.encode_head(&object_key, &head);
-        let outcome = self.store.create(requester, &object_key, vec![body.clone()]).await;
+        let copy_count = self.hedges.choose_write_copy_count(requester.class, &object_key, body.len() as u64);
+        let outcome = self.store.create_hedged(requester, &object_key, body.clone(), copy_count).await;
         let mut write = interpret_outcome(key, head, &body, outcome)?;
         if let HeadWrite::Written(stored) = &mut write {
             self.index_writer.record_creation(requester, stored).await;
@@ -450,15 +452,20 @@ impl HeadStore {
         let object_key = keys::format_head_key(&current.key);
         let (body, swap_count, start_time) =
             (self.encode_head(&object_key, &head), head.swap_count, self.environment.get_boot_time());
-        let swap = self.store.swap_and_count_sends(requester, &object_key, &current.etag, body.clone());
-        let (outcome, send_count) = match head.holder.as_ref().filter(|_| head.holder != current.head.holder) {
+        let copy_count = match head.state {
+            // No guest waits for a deletion.
+            DiskState::Deleted | DiskState::SoftDeleted => 1,
+            _ => self.hedges.choose_write_copy_count(requester.class, &object_key, body.len() as u64),
+        };
+        let swap = self.store.swap_hedged(requester, &object_key, &current.etag, body.clone(), copy_count);
+        let (outcome, is_resent) = match head.holder.as_ref().filter(|_| head.holder != current.head.holder) {
             Some(holder) => self.index_writer.run_holder_swap(holder, &current.key, swap).boxed().await,
             None => swap.await,
         };
         let mut write = interpret_outcome(current.key.clone(), head, &body, outcome)?;
         if let HeadWrite::Conflict(conflicting) = &mut write {
             let is_slow = self.environment.get_boot_time().saturating_sub(start_time) > MAX_PROMPT_REFUSAL_DURATION;
-            conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (send_count > 1 || is_slow);
+            conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (is_resent || is_slow);
         }
         Ok(write)
     }

@@ -1,12 +1,14 @@
 //! Reads, writes and lists pins.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use wakedisk_format::{DiskId, Head, Pin, PinId, SnapshotId, decode_object, encode_object, keys};
 use wakedisk_store::{ETag, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 use super::listing::list_confirmed_page;
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::HedgeBudget;
 
 /// The upper half of the `owner_id` of an export's pin, which identifies such a pin by its key.
 const EXPORT_OWNER_PREFIX: u64 = u64::MAX;
@@ -35,7 +37,7 @@ impl PinCursor {
 
 #[derive(Clone, Copy)]
 pub(crate) struct PinStore<'a> {
-    pub store: &'a Store,
+    pub store: &'a Arc<Store>,
     pub requester: Requester,
 }
 
@@ -54,9 +56,10 @@ impl PinStore<'_> {
     }
 
     /// Unlike [`Self::write_pin`], a late duplicate of this PUT overwrites nothing, so no listing omits the pin.
-    pub async fn create_pin(self, pin: PinId, body: &Pin) {
+    pub async fn create_pin(self, pin: PinId, body: &Pin, hedges: Option<&HedgeBudget>) {
         let key = keys::format_pin_key(pin);
-        self.store.create(self.requester, &key, vec![encode_object(&key, body)]).await;
+        let copy_count = hedges.map_or(1, |hedges| hedges.choose_write_copy_count(self.requester.class, &key, 0));
+        self.store.create_hedged(self.requester, &key, encode_object(&key, body), copy_count).await;
     }
 
     /// Records that the fork `head` exists, if release 0.4.0 has left its pin pending. `fsck` can then tell the loss of

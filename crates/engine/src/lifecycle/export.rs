@@ -44,7 +44,7 @@ impl DiskManager {
             Some(snapshot_name) => {
                 let snapshot_id = get_snapshot(name, &source.head, snapshot_name)?.id;
                 let pin = PinId { disk_id: source.head.id, snapshot_id, owner_id };
-                self.get_pin_store().create_pin(pin, &body).await;
+                self.get_pin_store().create_pin(pin, &body, None).await;
                 if let Err(error) = self.confirm_snapshot(&source.key, snapshot_name, pin).await {
                     self.get_pin_store().delete_pin(pin).await;
                     return Err(error);

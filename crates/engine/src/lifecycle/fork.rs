@@ -128,6 +128,7 @@ struct Fork {
 impl ForkCreation {
     async fn run(self) -> Result<(Creation, Option<Arc<Disk>>)> {
         check_labels(&self.specification.labels)?;
+        self.manager.heads.hedges.add_start_credit();
         let manager = self.manager.clone();
         let lock = manager.creator.reservation_locks.lock_name(&self.specification.name);
         let guard = run_until_request_end(lock).await?;
@@ -228,7 +229,7 @@ impl ForkCreation {
         let (manager, body) = (&self.manager, Pin::Fork(reservation.key.clone()));
         check_request_scope(&*manager.environment)?;
         futures::join!(
-            manager.get_pin_store().create_pin(pin, &body),
+            manager.get_pin_store().create_pin(pin, &body, Some(&manager.heads.hedges)),
             manager.heads.write_incarnation_marker(Class::Control.into(), &reservation.key)
         );
         let snapshot = match &self.specification.snapshot_name {

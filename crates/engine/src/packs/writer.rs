@@ -55,7 +55,9 @@ impl PackWriter<'_> {
         if size == 0 {
             return;
         }
-        self.packs.store.put_immutable(self.requester, &keys::format_pack_key(id), bytes).await;
+        let key = keys::format_pack_key(id);
+        let copy_count = self.packs.reader.hedges.choose_write_copy_count(self.requester.class, &key, size);
+        self.packs.store.put_immutable_hedged(self.requester, &key, bytes, copy_count).await;
         self.packs.inventories.record_upload(id, size);
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct WakePrefetch {
 
 impl WakePrefetch {
     pub fn start(prefetcher: &Arc<Prefetcher>, disk_id: DiskId, manifest: Arc<Manifest>, admission: Admission) -> Self {
+        prefetcher.packs.reader.hedges.add_start_credit();
         let (sender, history) = oneshot::channel();
         let (admitted, cancellation) = (CancellationToken::new(), CancellationToken::new());
         let guard = cancellation.clone().drop_guard();

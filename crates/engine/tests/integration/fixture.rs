@@ -137,6 +137,7 @@ impl Cluster {
             host_name: host_name.clone(),
             pack_size: 1 << 20,
             read_hedge_count: 1,
+            write_hedge_count: 1,
             gc,
             ..EngineConfig::default()
         };

@@ -43,6 +43,10 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
     #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
     read_hedge_count: usize,
+    /// Identical requests sent for one small write that a fork, wake, sleep or snapshot waits for
+    #[arg(long, env = "WAKEDISK_WRITE_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
+    #[arg(default_value_t = EngineConfig::default().write_hedge_count)]
+    write_hedge_count: usize,
     /// Maximum of data that a disk's access history lists, and that a wake prefetches. 0 disables the history
     #[arg(long, env = "WAKEDISK_HISTORY_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=16 << 30))]
     #[arg(default_value = format_exact_size(EngineConfig::default().history_size))]
@@ -121,6 +125,7 @@ impl EngineSettings {
             inline_limit: self.inline_limit,
             pack_codec: self.pack_codec,
             read_hedge_count: self.read_hedge_count,
+            write_hedge_count: self.write_hedge_count,
             history_size: self.history_size,
             read_around_size: self.read_around_size,
             readahead_size: self.readahead_size,

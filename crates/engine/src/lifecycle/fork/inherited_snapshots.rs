@@ -62,7 +62,7 @@ pub(super) async fn pin_inherited_snapshots(
     let body = &Pin::Fork(reservation.key.clone());
     let create_pin = |snapshot_id| async move {
         let pin = PinId { disk_id: parent.disk_id, snapshot_id, owner_id: reservation.head.id };
-        manager.get_pin_store().create_pin(pin, body).await;
+        manager.get_pin_store().create_pin(pin, body, None).await;
     };
     let other_ids: Vec<_> = pinned_ids.iter().copied().filter(|id| *id != parent.snapshot_id).collect();
     stream::iter(other_ids).for_each_concurrent(CONCURRENT_PIN_COUNT, create_pin).await;
