@@ -119,7 +119,7 @@ impl Engine {
         let heads = HeadStore::new(
             store.clone(),
             gate.clone(),
-            IndexWriter::new(store.clone(), gate.clone(), environment.clone()),
+            IndexWriter::new(store.clone(), gate.clone(), hedges.clone(), environment.clone()),
             hedges.clone(),
             environment.clone(),
             config.index.page_snapshot_count,

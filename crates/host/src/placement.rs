@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use az::SaturatingAs;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -33,6 +34,9 @@ const PARENT_TIMEOUT: Duration = Duration::from_millis(500);
 const RECENT_WAKE_WEIGHT: f64 = 2.0;
 /// A fork goes to the host that probably caches its data, unless that host has this many more disks than another.
 const CACHE_PREFERENCE: f64 = 16.0;
+
+/// Wakes a disk on the host with the given API URL and log, or fails with `HostUnavailable` to get the next host.
+pub type StartDisk<'a, T> = dyn Fn(String, LogId) -> BoxFuture<'a, HostResult<T>> + Sync + 'a;
 
 fn group_logs_by_host(hosts: &[HostInfo]) -> Vec<&[HostInfo]> {
     hosts.chunk_by(|left, right| left.name == right.name && left.api_url == right.api_url).collect()
@@ -266,7 +270,10 @@ impl Daemon {
 
     /// Without `request.force`, a disk that is already awake stays on its host, so that a retry is harmless.
     pub async fn wake_on_any_host(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let error = match self.wake_on_least_loaded_host(name, request).await {
+        let parent = async { self.run_query(self.engine.catalog.locate_parent(name)).await.ok()? };
+        let wake =
+            |api_url: String, log_id| async move { self.wake_at_url(&api_url, log_id, name, request).await }.boxed();
+        let error = match self.start_on_least_loaded_host(parent, &wake).await {
             result @ (Ok(_) | Err(HostError::HolderChanged(_))) => return result,
             Err(error) => error.into_api_error(),
         };
@@ -294,15 +301,16 @@ impl Daemon {
         api_url == self.api_url || probe.await.err().is_none_or(|error| error.is_upgrade_refusal())
     }
 
-    async fn wake_on_least_loaded_host(
-        self: &Arc<Self>,
-        name: &DiskName,
-        request: &WakeRequest,
-    ) -> HostResult<Attachment> {
-        // The wake itself reports any error.
-        let parent = tokio::time::timeout(PARENT_TIMEOUT, self.run_query(self.engine.locate_parent(name)));
+    /// `parent` yields the id of the disk's parent, and the API URL of the host on which that is awake.
+    pub async fn start_on_least_loaded_host<T>(
+        &self,
+        parent: impl Future<Output = Option<(u128, Option<String>)>>,
+        start_disk: &StartDisk<'_, T>,
+    ) -> HostResult<T> {
+        let parent = tokio::time::timeout(PARENT_TIMEOUT, parent);
+        // `start_disk` itself reports any error.
         let (parent, _) = tokio::join!(parent, self.list_registered_hosts(MAX_LISTING_AGE));
-        let parent = parent.ok().and_then(Result::ok).flatten();
+        let parent = parent.ok().flatten();
         // The second pass finds a host that has started or restarted since the last listing.
         for max_age in [MAX_LISTING_AGE, Duration::ZERO] {
             let hosts = self.list_registered_hosts(max_age).await?;
@@ -316,14 +324,14 @@ impl Daemon {
             for sample in hosts.chunks(SAMPLE_SIZE) {
                 let mut candidates = self.find_candidates(sample).await;
                 stalled_hosts.extend(candidates.extract_if(.., |(host, _)| host.state == HostState::Stalled));
-                if let Some(attachment) = self.wake_on_best_candidate(candidates, warm_url, name, request).await? {
-                    return Ok(attachment);
+                if let Some(output) = self.start_on_best_candidate(candidates, warm_url, start_disk).await? {
+                    return Ok(output);
                 }
             }
             if max_age.is_zero()
-                && let Some(attachment) = self.wake_on_best_candidate(stalled_hosts, warm_url, name, request).await?
+                && let Some(output) = self.start_on_best_candidate(stalled_hosts, warm_url, start_disk).await?
             {
-                return Ok(attachment);
+                return Ok(output);
             }
         }
         let message = "none of the hosts is healthy and has room; `wakedisk hosts` shows why";
@@ -331,15 +339,14 @@ impl Daemon {
     }
 
     /// Returns `None` if each of `candidates` refuses the wake.
-    async fn wake_on_best_candidate(
-        self: &Arc<Self>,
+    async fn start_on_best_candidate<T>(
+        &self,
         mut candidates: Vec<(Host, LogId)>,
         warm_url: Option<&str>,
-        name: &DiskName,
-        request: &WakeRequest,
-    ) -> HostResult<Option<Attachment>> {
+        start_disk: &StartDisk<'_, T>,
+    ) -> HostResult<Option<T>> {
         while let Some((host, log_id)) = self.take_best_candidate(&mut candidates, warm_url) {
-            match self.wake_at_url(&host.api_url, log_id, name, request).await {
+            match start_disk(host.api_url, log_id).await {
                 Err(HostError::Other(error)) if error.kind == ErrorKind::HostUnavailable => {}
                 result => return result.map(Some),
             }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, join_all};
 use wakedisk_api::{ErrorKind, ExportRequest, ImageExport, Labels, Snapshot};
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{ContentVersion, Disk, DiskInfo, DiskName, EngineError, SnapshotName, WakeMode};
+use wakedisk_engine::{
+    ContentVersion, Disk, DiskInfo, DiskName, EngineError, ForkSpecification, SnapshotName, WakeMode,
+};
 use wakedisk_format::BackupKey;
 
 use super::{Job, SourceState, describe_change};
@@ -136,7 +138,12 @@ impl Job<'_> {
         };
         let labels = Labels::from([("backup/name".to_owned(), self.key.name.to_string())]);
         if let Some(Location { replica, snapshot, .. }) = parent {
-            match Box::pin(engine.create_labelled_fork(&name, replica, snapshot, labels.clone())).await {
+            match Box::pin(engine.fork_disk(ForkSpecification {
+                labels: labels.clone(),
+                ..ForkSpecification::new(&name, replica, Some(snapshot))
+            }))
+            .await
+            {
                 Err(EngineError::NotFound(_) | EngineError::Damaged(_)) => {}
                 result => return Ok(result?.disk),
             }

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use wakedisk_format::{DiskKey, DiskName, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, keys};
 use wakedisk_store::{Class, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
 
-use super::heads::get_next_key;
+use super::incarnations::get_next_key;
 use super::listing::{list_confirmed_page, list_merged_page};
 use super::omitted_heads::add_omitted_heads;
 use super::{HeadStore, KeyRange};

@@ -1,25 +1,22 @@
 //! Reads and swaps heads.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{Either, maybe_done, select};
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, Head, Marker, SnapshotId, SnapshotName, SnapshotObjectId, encode_object,
-    is_finalized_object, keys,
+    DiskId, DiskKey, DiskName, DiskState, Head, SnapshotId, SnapshotName, SnapshotObjectId, is_finalized_object, keys,
 };
-use wakedisk_store::{ETag, Environment, MAX_KEYS_PER_REQUEST, Object, Requester, Store, WriteOutcome};
+use wakedisk_store::{ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use super::format_gate::{FormatGate, FormatStage};
 use super::index_writer::{EntryWrite, IndexWriter};
-use super::listing::{explain_missing_object, merge_pages};
+use super::listing::explain_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::RateLimit;
@@ -27,12 +24,13 @@ use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
-use crate::util::request_scope::{check_request_scope, run_until_request_end};
+use crate::util::request_scope::check_request_scope;
 use crate::util::reread::read_until_confirmed;
 
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
 const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_ANCESTOR_KEY_COUNT: u64 = 1024;
+const MAX_RECENT_HEAD_COUNT: u64 = 1024;
 const MAX_MARKED_KEY_COUNT: u64 = 16_384;
 
 /// One version of a head.
@@ -96,14 +94,16 @@ impl StoredHead {
 
 pub(crate) struct HeadStore {
     pub(super) store: Arc<Store>,
-    gate: Arc<FormatGate>,
+    pub(super) gate: Arc<FormatGate>,
     pub index_writer: Arc<IndexWriter>,
     pub hedges: Arc<HedgeBudget>,
     pub(super) environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
     snapshots_per_page: usize,
     /// Heads that are known to have an incarnation marker.
-    marked_keys: BoundedMap<DiskKey, ()>,
+    pub(super) marked_keys: BoundedMap<DiskKey, ()>,
+    /// With the time of its swap, if a wake may start from that version.
+    pub(super) recent_heads: BoundedMap<DiskName, (StoredHead, Option<Instant>)>,
     /// The keys that [`Self::resolve_ancestor`] has found by a search.
     pub(super) ancestor_keys: BoundedMap<DiskId, DiskKey>,
     /// When a search of GC last found no head of each ancestor.
@@ -135,6 +135,7 @@ impl HeadStore {
             snapshot_pages,
             snapshots_per_page,
             marked_keys: create_bounded_map(MAX_MARKED_KEY_COUNT),
+            recent_heads: create_bounded_map(MAX_RECENT_HEAD_COUNT),
             ancestor_keys: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
             missing_ancestors: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
             search_lock: AsyncMutex::default(),
@@ -259,7 +260,7 @@ impl HeadStore {
 
     pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
         let object_key = keys::format_head_key(key);
-        let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key);
+        let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key, usize::MAX);
         let object = self.store.get_hedged(requester, &object_key, None, copy_count).await;
         object.map(|object| StoredHead::decode(key, object)).transpose()
     }
@@ -270,107 +271,6 @@ impl HeadStore {
             Some(stored) => Ok(stored),
             None => Err(explain_missing_object(&self.store, requester, &keys::format_head_key(key), 0).await),
         }
-    }
-
-    /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.
-    /// Fails once the request's scope has ended, because the head may be newer than the request.
-    pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        run_until_request_end(self.read_newest_incarnation(requester, name)).await?
-    }
-
-    async fn read_newest_incarnation(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let first_key = DiskKey { name: name.clone(), incarnation: 0 };
-        match self.read_head(requester, &first_key).await {
-            Ok(Some(first)) if first.head.state == DiskState::Live => {
-                check_request_scope(&*self.environment).map(|()| Some(first))
-            }
-            // Incarnation 0 may be a lost tombstone, or a reservation in its place, so only a listing shows the newest one.
-            Ok(None) => self.find_newest_head(requester, self.list_head_keys(requester, name).await.pop_last()).await,
-            Ok(_) | Err(EngineError::Damaged(_)) => {
-                let last_key = self.list_head_keys(requester, name).await.pop_last();
-                self.find_newest_head(requester, last_key.or(Some(first_key))).await
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Like [`Self::read_newest_head`], but saves a round trip if `name` was never used, and adds one if it is live.
-    pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        let first_key = DiskKey { name: name.clone(), incarnation: 0 };
-        let mut has_first = pin!(maybe_done(self.has_head(requester, &first_key)));
-        // The GET overlaps the listing, and is awaited only if that is empty.
-        let listing = pin!(self.list_head_keys(requester, name));
-        let mut disk_keys = match select(listing, &mut has_first).await {
-            Either::Left((disk_keys, _)) => disk_keys,
-            Either::Right(((), listing)) => listing.await,
-        };
-        if disk_keys.is_empty() {
-            has_first.as_mut().await;
-            disk_keys.extend((has_first.take_output() == Some(true)).then(|| first_key.clone()));
-        }
-        self.find_newest_head(requester, disk_keys.pop_last()).await
-    }
-
-    /// Reads the newest incarnation of a name, which is at `last_key` unless a listing has omitted later ones.
-    async fn find_newest_head(&self, requester: Requester, last_key: Option<DiskKey>) -> Result<Option<StoredHead>> {
-        let Some(mut key) = last_key else { return check_request_scope(&*self.environment).map(|()| None) };
-        let mut newest = self.read_existing_head(requester, &key).await;
-        while !newest.as_ref().is_ok_and(|stored| !stored.head.state.is_name_free())
-            && let Some(next_key) = get_next_key(&key)
-            && let Some(result) = self.read_head(requester, &next_key).await.transpose()
-        {
-            (key, newest) = (next_key, result);
-        }
-        let newest = self.commit_if_linked(requester, newest?).await?;
-        check_request_scope(&*self.environment).map(|()| Some(newest))
-    }
-
-    /// Returns whether one listing shows no trace of an incarnation of `name` after the first. A later head has a marker
-    /// while it is being swapped, so the listing cannot omit both.
-    pub async fn is_first_incarnation_newest(&self, requester: Requester, name: &DiskName) -> bool {
-        let first_key = keys::format_head_key(&DiskKey { name: name.clone(), incarnation: 0 });
-        let page = self.store.list_page(requester, &keys::format_incarnations_prefix(name), None, 2).await;
-        !page.is_truncated && page.objects.iter().all(|object| object.key == first_key)
-    }
-
-    async fn has_head(&self, requester: Requester, key: &DiskKey) -> bool {
-        !matches!(self.read_head(requester, key).await, Ok(None))
-    }
-
-    /// Returns the keys of all heads of `name`, oldest first. Incarnations are consecutive, so GETs find an omitted one.
-    pub async fn list_incarnations(&self, requester: Requester, name: &DiskName) -> Result<Vec<DiskKey>> {
-        let mut disk_keys = self.list_head_keys(requester, name).await;
-        let mut candidates = Vec::from_iter(disk_keys.iter().filter_map(get_next_key));
-        candidates.push(DiskKey { name: name.clone(), incarnation: 0 });
-        while let Some(key) = candidates.pop() {
-            if !disk_keys.contains(&key) && self.has_head(requester, &key).await {
-                candidates.extend(get_next_key(&key));
-                disk_keys.insert(key);
-            }
-        }
-        Ok(disk_keys.into_iter().collect())
-    }
-
-    /// Lists the heads of `name`. The result may lack one that is being swapped, because both listings run at once.
-    async fn list_head_keys(&self, requester: Requester, name: &DiskName) -> BTreeSet<DiskKey> {
-        let (prefix, mut after, mut disk_keys) = (keys::format_incarnations_prefix(name), None, BTreeSet::new());
-        loop {
-            let list_page = || self.store.list_page(requester, &prefix, after.as_deref(), MAX_KEYS_PER_REQUEST);
-            let pages = futures::join!(list_page(), list_page()).into();
-            let mut page = merge_pages(&self.store, requester, pages, MAX_KEYS_PER_REQUEST).await;
-            disk_keys.extend(page.objects.iter().filter_map(|object| keys::parse_head_key(&object.key)));
-            let markers = page.objects.iter().filter_map(|object| keys::parse_incarnation_marker_key(&object.key));
-            markers.for_each(|key| self.marked_keys.lock().insert(key, ()));
-            if !page.is_truncated {
-                return disk_keys;
-            }
-            after = page.objects.pop().map(|object| object.key).or(after);
-        }
-    }
-
-    pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
-        let stored = self.read_newest_head(requester, name).await?;
-        stored.filter(|stored| stored.head.state == DiskState::Live).ok_or_else(|| EngineError::from_missing_disk(name))
     }
 
     /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
@@ -398,16 +298,6 @@ impl HeadStore {
         }
     }
 
-    /// Lets a listing find the existing head at `key` while it is being swapped.
-    pub async fn write_incarnation_marker(&self, requester: Requester, key: &DiskKey) {
-        if key.incarnation > 0 && self.marked_keys.lock().get(key).is_none() {
-            let marker_key = keys::format_incarnation_marker_key(key);
-            // The condition keeps the marker itself from being overwritten.
-            self.store.create(requester, &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
-            self.marked_keys.lock().insert(key.clone(), ());
-        }
-    }
-
     /// `head` is `Creating` or a final tombstone, unless the caller has its own means of finishing it after a crash.
     pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
         protocol::head::prepare_creation(&mut head);
@@ -432,7 +322,7 @@ impl HeadStore {
     /// Replaces `current`, which has no snapshots loaded, by the same head with version 5. No earlier version has had
     /// that body, so `swap_count` stays.
     pub async fn rewrite_head(&self, requester: Requester, current: &StoredHead) -> Result<HeadWrite> {
-        self.write_incarnation_marker(requester, &current.key).await;
+        self.write_incarnation_markers(requester, current).await;
         let object_key = keys::format_head_key(&current.key);
         let body = current.head.encode_finalized(&object_key);
         let outcome = self.store.swap(requester, &object_key, &current.etag, body.clone()).await;
@@ -446,7 +336,7 @@ impl HeadStore {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
         }
         futures::join!(
-            self.write_incarnation_marker(requester, &current.key),
+            self.write_incarnation_markers(requester, current).boxed(),
             self.index_writer.prepare_swap(requester, current, &head).boxed()
         );
         let object_key = keys::format_head_key(&current.key);
@@ -467,6 +357,7 @@ impl HeadStore {
             let is_slow = self.environment.get_boot_time().saturating_sub(start_time) > MAX_PROMPT_REFUSAL_DURATION;
             conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (is_resent || is_slow);
         }
+        self.record_recent_head(requester.class, &write);
         Ok(write)
     }
 
@@ -503,10 +394,6 @@ impl HeadStore {
         }
         Ok(())
     }
-}
-
-pub(super) fn get_next_key(key: &DiskKey) -> Option<DiskKey> {
-    Some(DiskKey { name: key.name.clone(), incarnation: key.incarnation.checked_add(1)? })
 }
 
 fn interpret_outcome(key: DiskKey, head: Head, body: &[u8], outcome: WriteOutcome) -> Result<HeadWrite> {

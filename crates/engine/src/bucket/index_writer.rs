@@ -13,6 +13,7 @@ use wakedisk_format::{DiskKey, DiskName, Holder, LogId, Marker, encode_object};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use super::FormatGate;
+use crate::pacing::hedging::HedgeBudget;
 
 /// A disk is handed to a log only once.
 const HANDOVER_NONCE: u64 = 0;
@@ -58,39 +59,60 @@ fn build_entry(holder: &Holder, name: &DiskName, nonce: u64) -> HolderEntry {
 pub(crate) struct IndexWriter {
     store: Arc<Store>,
     pub(super) gate: Arc<FormatGate>,
+    hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     holder_entries: Mutex<BTreeMap<(DiskName, LogId), CachedEntry>>,
 }
 
 impl IndexWriter {
-    pub fn new(store: Arc<Store>, gate: Arc<FormatGate>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        Arc::new(Self { store, gate, environment, holder_entries: Mutex::default() })
+    pub fn new(
+        store: Arc<Store>,
+        gate: Arc<FormatGate>,
+        hedges: Arc<HedgeBudget>,
+        environment: Arc<dyn Environment>,
+    ) -> Arc<Self> {
+        Arc::new(Self { store, gate, hedges, environment, holder_entries: Mutex::default() })
     }
 
     /// The condition keeps an entry from being overwritten, during which erasure-coded MinIO omits it from listings.
-    async fn write_object(&self, requester: Requester, object_key: &str) {
-        self.store.create(requester, object_key, vec![encode_object(object_key, &Marker)]).await;
+    async fn write_object(&self, requester: Requester, object_key: &str, is_hedged: bool) {
+        let copy_count =
+            if is_hedged { self.hedges.choose_write_copy_count(requester.class, object_key, 0) } else { 1 };
+        self.store.create_hedged(requester, object_key, encode_object(object_key, &Marker), copy_count).await;
     }
 
-    pub(super) fn start_write(self: &Arc<Self>, requester: Requester, object_key: String) -> EntryWrite {
+    pub(super) fn start_write(
+        self: &Arc<Self>,
+        requester: Requester,
+        object_key: String,
+        is_hedged: bool,
+    ) -> EntryWrite {
         let writer = self.clone();
-        self.environment.run_detached(async move { writer.write_object(requester, &object_key).await }).boxed().shared()
+        self.environment
+            .run_detached(async move { writer.write_object(requester, &object_key, is_hedged).await })
+            .boxed()
+            .shared()
     }
 
     /// Rule `IndexOnlyExistingHead`: a head has been read or written at `key`.
     pub async fn write_entry(&self, requester: Requester, kind: IndexKind, key: &DiskKey) {
-        self.write_object(requester, &kind.format_entry_key(key)).await;
+        self.write_object(requester, &kind.format_entry_key(key), false).await;
     }
 
     /// Starts writing the entry that lets `holder` open the disk `name`, unless it exists. A wake calls this first, so
     /// that its swap need not wait.
-    pub fn prepare_holder_entry(self: &Arc<Self>, holder: &Holder, name: &DiskName) -> HolderEntryGuard {
-        self.prepare_entry(holder, name, || self.environment.generate_random())
+    pub fn prepare_holder_entry(
+        self: &Arc<Self>,
+        holder: &Holder,
+        name: &DiskName,
+        is_hedged: bool,
+    ) -> HolderEntryGuard {
+        self.prepare_entry(holder, name, is_hedged, || self.environment.generate_random())
     }
 
     /// Like [`Self::prepare_holder_entry`] for the `holder` of another process, which can derive the entry's key.
     pub fn prepare_handover_entry(self: &Arc<Self>, holder: &Holder, name: &DiskName) -> HolderEntryGuard {
-        self.prepare_entry(holder, name, || HANDOVER_NONCE)
+        self.prepare_entry(holder, name, false, || HANDOVER_NONCE)
     }
 
     /// Makes this process remove the entry of a hand-over after use. It writes that too, since release 0.4.0 does not.
@@ -103,12 +125,13 @@ impl IndexWriter {
         self: &Arc<Self>,
         holder: &Holder,
         name: &DiskName,
+        is_hedged: bool,
         get_nonce: impl Fn() -> u64,
     ) -> HolderEntryGuard {
         let mut entries = self.holder_entries.lock();
         let cached = entries.entry((name.clone(), holder.log_id)).or_insert_with(|| {
             let entry = build_entry(holder, name, get_nonce());
-            let write = self.start_write(Class::Control.into(), entry.format_key());
+            let write = self.start_write(Class::Control.into(), entry.format_key(), is_hedged);
             let (token, disk_keys) = Default::default();
             CachedEntry { entry, write, token, disk_keys, undecided_swap_count: 0, used_at: Instant::now() }
         });
@@ -126,7 +149,12 @@ impl IndexWriter {
 
     /// Writes an entry for a head that already names `holder`. It stays until that log is recovered.
     pub async fn write_holder_entry(&self, requester: Requester, holder: &Holder, name: &DiskName) {
-        self.write_object(requester, &build_entry(holder, name, self.environment.generate_random()).format_key()).await;
+        self.write_object(
+            requester,
+            &build_entry(holder, name, self.environment.generate_random()).format_key(),
+            false,
+        )
+        .await;
     }
 
     /// Runs `swap`, which makes `holder` hold the head at `key`, once it has an entry. Rules `IndexBeforeHolder`,
@@ -137,7 +165,7 @@ impl IndexWriter {
         key: &DiskKey,
         swap: impl Future<Output = T>,
     ) -> T {
-        let guard = self.prepare_holder_entry(holder, &key.name);
+        let guard = self.prepare_holder_entry(holder, &key.name, true);
         guard.wait_until_written().await;
         self.update_entry(holder, key, |cached| cached.undecided_swap_count += 1);
         let output = swap.await;

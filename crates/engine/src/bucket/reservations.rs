@@ -52,7 +52,8 @@ impl HeadStore {
         // Rule `IndexBeforeCommit`: the link makes the reservation the disk's head.
         self.index_writer.ensure_live_entry(requester, reservation).await;
         let redirect = soft_deletion::create_redirect(source.head.id, reservation.key.clone());
-        match self.swap_head(requester, source, redirect).await? {
+        let link = self.swap_head(requester, source, redirect);
+        match futures::join!(link, self.write_incarnation_markers(requester, reservation)).0? {
             HeadWrite::Written(_) => self.commit_undelete(requester, reservation).await,
             HeadWrite::Conflict(_) => self.end_creation(requester, reservation).await,
         }

@@ -25,7 +25,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Disk {
     /// Lets the prefetch that the wake started run for as long as the disk is open.
-    pub(crate) fn adopt_prefetch(&self, WakePrefetch { history, admitted, guard }: WakePrefetch) {
+    pub(crate) fn adopt_prefetch(&self, WakePrefetch { history, admitted, guard, .. }: WakePrefetch) {
         self.state.lock().tracker.history_admitted = Some(admitted);
         self.spawn_until_closed(async move |disk| {
             let _guard = guard;

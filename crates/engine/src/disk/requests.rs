@@ -126,6 +126,13 @@ impl Disk {
         self.call_checkpointer(|reply| Request::EditHead(Class::Control, query, Box::new(edit), reply)).await
     }
 
+    /// Does the part of [`Self::edit_head`] that precedes its swap. Writes that complete later are left to that.
+    pub(crate) async fn upload_completed_writes(&self) -> Result<()> {
+        drop(self.lock_open_state()?);
+        self.commit_completed_writes().await?;
+        self.call_checkpointer(Request::UploadCheckpoint).await
+    }
+
     /// Like [`Self::edit_head`] for an edit that does not depend on the content, so it cuts no generation.
     pub(crate) async fn edit_details(&self, edit: impl HeadEdit) -> Result<StoredHead> {
         let edit = Box::new(self.check_edit(&SnapshotQuery::NONE, edit).await?);

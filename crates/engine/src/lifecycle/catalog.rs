@@ -74,7 +74,7 @@ struct DescriptorReads {
 
 /// Describes and lists disks, from their heads and their holders' descriptors.
 pub struct Catalog {
-    heads: Arc<HeadStore>,
+    pub(super) heads: Arc<HeadStore>,
     descriptors: Arc<DescriptorStore>,
     index: Arc<HeadIndex>,
     head_cache: HeadCache,

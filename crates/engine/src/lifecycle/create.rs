@@ -1,5 +1,6 @@
 //! Taking a name for a new head: an empty disk, an import, or the reservation of a fork or an undelete.
 
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,19 @@ pub(super) fn restore_first_version(mut stored: StoredHead, first_version: Head)
 pub struct Creation {
     pub disk: DiskInfo,
     pub already_existed: bool,
+}
+
+/// A head that holds its key for a request, unless another request has cancelled it.
+pub(super) struct Reservation<'a> {
+    pub stored: StoredHead,
+    /// Must yield true before the commit, because the head may have taken the key of a lost tombstone.
+    pub is_newest: BoxFuture<'a, bool>,
+}
+
+pub(super) enum NameClaim<'a> {
+    Reserved(Reservation<'a>),
+    /// The live head of the name.
+    Taken(StoredHead),
 }
 
 /// Creates the first version of heads. An unfinished creation does not keep its name, so that an interrupted one can be
@@ -96,19 +110,14 @@ impl HeadCreator {
         let build_reservation = || protocol::head::reserve_fork(self.build_empty_head(size));
         let attempt = || async {
             check_request_scope(&*self.environment)?;
-            let stored = match self.reserve_unused_name(name, build_reservation()).await? {
-                Some(stored) => stored,
-                None => {
-                    let reservation = build_reservation();
-                    let (disk_id, stored) = (reservation.id, self.claim_name(name, reservation).await?);
-                    if stored.head.id != disk_id {
-                        return Ok(Some((stored, false)));
-                    }
-                    stored
-                }
-            };
-            if stored.head.state != DiskState::Creating {
-                return Ok(None);
+            let first = self.reserve_unused_name(name, build_reservation()).await?;
+            let Reservation { stored, is_newest } =
+                match self.finish_reservation(name, first, build_reservation()).await? {
+                    NameClaim::Reserved(reservation) => reservation,
+                    NameClaim::Taken(stored) => return Ok(Some((stored, false))),
+                };
+            if stored.head.state != DiskState::Creating || !run_until_request_end(is_newest).await? {
+                return self.cancel_creation(stored).await.map(|_| None);
             }
             let mut head = stored.head.clone();
             protocol::head::commit_empty_disk(&mut head);
@@ -120,29 +129,45 @@ impl HeadCreator {
         self.repeat_attempt(|| attempt().boxed()).await
     }
 
-    /// Creates `reservation` as the first incarnation of `name`, in one round trip. Returns `None` if the name has been
-    /// used, and the disk id of `reservation` must then not be used again.
-    pub(super) async fn reserve_unused_name(&self, name: &DiskName, reservation: Head) -> Result<Option<StoredHead>> {
-        let (requester, disk_id) = (Class::Control.into(), reservation.id);
-        let write =
-            pin!(self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, reservation));
-        let listing = pin!(self.heads.is_first_incarnation_newest(requester, name));
-        let (write, is_newest) = match select(write, listing).await {
-            Either::Left((write, listing)) => (write, listing.await),
-            Either::Right((true, write)) => (write.await, true),
-            // The PUT fails, or leaves what a crash would. A later incarnation does not wait for the first.
-            Either::Right((false, _)) => return Ok(None),
-        };
+    /// Creates `head` as the first incarnation of `name`, in one round trip. Returns `None` if the name has been used, and
+    /// the disk id of `head` must then not be used again.
+    pub(super) async fn reserve_unused_name<'a>(
+        &'a self,
+        name: &'a DiskName,
+        head: Head,
+    ) -> Result<Option<Reservation<'a>>> {
+        let (requester, disk_id) = (Class::Control.into(), head.id);
+        let write = pin!(self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, head));
+        let (write, is_newest) =
+            match select(write, self.heads.is_first_incarnation_newest(requester, name).boxed()).await {
+                Either::Left(outputs) => outputs,
+                Either::Right((true, write)) => (write.await, ready(true).boxed()),
+                // The PUT fails, or leaves what a crash would. A later incarnation does not wait for the first.
+                Either::Right((false, _)) => return Ok(None),
+            };
         let stored = match write {
             // A later incarnation does not depend on the first.
             Err(EngineError::Damaged(_)) => return Ok(None),
-            write => Some(write?.into_current()).filter(|stored| stored.head.id == disk_id),
+            write => write?.into_current(),
         };
-        match stored {
-            // The reservation may have taken the key of a lost tombstone.
-            Some(stored) if !is_newest => self.cancel_creation(stored).await.map(|_| None),
-            stored => Ok(stored),
+        Ok((stored.head.id == disk_id).then_some(Reservation { stored, is_newest }))
+    }
+
+    /// Continues with `first`, the result of [`Self::reserve_unused_name`], or else reserves a later incarnation for `head`.
+    pub(super) async fn finish_reservation<'a>(
+        &self,
+        name: &DiskName,
+        first: Option<Reservation<'a>>,
+        head: Head,
+    ) -> Result<NameClaim<'a>> {
+        if let Some(reservation) = first {
+            return Ok(NameClaim::Reserved(reservation));
         }
+        let (disk_id, stored) = (head.id, self.claim_name(name, head).await?);
+        Ok(match stored.head.id == disk_id {
+            true => NameClaim::Reserved(Reservation { stored, is_newest: ready(true).boxed() }),
+            false => NameClaim::Taken(stored),
+        })
     }
 
     /// Makes a tombstone of `stored` if it is `Creating`, unless its commit comes first. Returns the head's newest known

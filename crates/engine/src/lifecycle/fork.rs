@@ -10,18 +10,22 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, Parent, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_format::{
+    DiskKey, DiskName, DiskState, Head, Labels, ManifestRef, Parent, Pin, PinId, Snapshot, SnapshotName,
+};
 use wakedisk_store::Class;
 
 pub use self::inherited_snapshots::InheritedSnapshot;
 use self::inherited_snapshots::pin_inherited_snapshots;
-use super::create::{Creation, restore_first_version};
+use super::create::{Creation, NameClaim, Reservation, restore_first_version};
 use super::interruption::InterruptionPolicy::RequireWrites;
 use super::snapshots::{MAX_SNAPSHOT_COUNT, get_snapshot, refuse_missing_snapshot, refuse_snapshot_over_limit};
+use super::wake::Opening;
 use super::{DiskManager, check_labels};
 use crate::bucket::{PinStore, StoredHead};
 use crate::disk::Disk;
 use crate::error::{EngineError, Result};
+use crate::prefetch::{WakePrefetch, preload_index};
 use crate::protocol;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -37,6 +41,14 @@ pub struct ForkSpecification {
     pub inherited_snapshots: Vec<InheritedSnapshot>,
 }
 
+impl ForkSpecification {
+    /// Specifies a fork without labels or snapshots.
+    pub fn new(name: &DiskName, parent_name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Self {
+        let (name, parent_name, snapshot_name) = (name.clone(), parent_name.clone(), snapshot_name.cloned());
+        Self { name, parent_name, snapshot_name, labels: Labels::new(), inherited_snapshots: Vec::new() }
+    }
+}
+
 /// A fork of format 1 or 2 has no `parent_snapshot_name` either, but only a restore gives it `inherited_content`.
 fn is_fork_of_current_content(head: &Head) -> bool {
     head.parent_snapshot_name.is_none() && head.inherited_content.is_some_and(|content| content.generation == 0)
@@ -50,38 +62,7 @@ impl DiskManager {
         parent_name: &DiskName,
         snapshot_name: &SnapshotName,
     ) -> Result<Creation> {
-        self.create_labelled_fork(name, parent_name, snapshot_name, Labels::new()).await
-    }
-
-    /// Like [`Self::create_fork`]. An existing disk keeps its labels.
-    pub async fn create_labelled_fork(
-        &self,
-        name: &DiskName,
-        parent_name: &DiskName,
-        snapshot_name: &SnapshotName,
-        labels: Labels,
-    ) -> Result<Creation> {
-        let (name, parent_name, snapshot_name) = (name.clone(), parent_name.clone(), Some(snapshot_name.clone()));
-        self.fork_disk(ForkSpecification { name, parent_name, snapshot_name, labels, inherited_snapshots: Vec::new() })
-            .await
-    }
-
-    /// Creates the disk `name` from the current content of a disk, or returns it if it is already such a fork.
-    pub async fn fork_current_content(
-        &self,
-        name: &DiskName,
-        parent_name: &DiskName,
-        labels: Labels,
-    ) -> Result<Creation> {
-        let (name, parent_name) = (name.clone(), parent_name.clone());
-        self.fork_disk(ForkSpecification {
-            name,
-            parent_name,
-            snapshot_name: None,
-            labels,
-            inherited_snapshots: Vec::new(),
-        })
-        .await
+        self.fork_disk(ForkSpecification::new(name, parent_name, Some(snapshot_name))).await
     }
 
     /// Creates a fork, or returns the disk unchanged if the same request has created it.
@@ -118,6 +99,12 @@ struct ForkCreation {
     is_woken: bool,
 }
 
+struct Source {
+    parent: Parent,
+    /// Of a named snapshot. It is not confirmed, so it is only prefetched.
+    manifest: Option<ManifestRef>,
+}
+
 struct Fork {
     /// Only describes the disk.
     stored: StoredHead,
@@ -133,7 +120,8 @@ impl ForkCreation {
         let lock = manager.creator.reservation_locks.lock_name(&self.specification.name);
         let guard = run_until_request_end(lock).await?;
         let create = async move {
-            let _entry = self.is_woken.then(|| self.manager.prepare_wake(&self.specification.name));
+            // Most forks are woken at once, on the host that has created them.
+            let _entry = self.manager.prepare_wake(&self.specification.name, false);
             match self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await {
                 Err(error) => self.find_earlier_fork(error).await,
                 result => result,
@@ -150,35 +138,41 @@ impl ForkCreation {
     /// Returns `None` if another request has cancelled the reservation, or has replaced the parent.
     async fn try_create_fork(&self) -> Result<Option<Fork>> {
         let (creator, name) = (&self.manager.creator, &self.specification.name);
-        let (parent, reservation) = self.read_parent_and_reserve_name().boxed().await?;
-        let stored = match reservation {
-            Some(stored) => stored,
-            None => {
-                let reservation = self.build_reservation();
-                let (disk_id, stored) = (reservation.id, creator.claim_name(name, reservation).await?);
-                if stored.head.id != disk_id {
-                    return self.accept_existing_disk(stored, &parent).map(Some);
-                }
-                stored
-            }
-        };
+        let (source, first) = self.read_source_and_reserve_name().boxed().await?;
+        let Reservation { stored, is_newest } =
+            match creator.finish_reservation(name, first, self.build_reservation()).await? {
+                NameClaim::Reserved(reservation) => reservation,
+                NameClaim::Taken(stored) => return self.accept_existing_disk(stored, &source.parent).map(Some),
+            };
         if stored.head.state != DiskState::Creating {
             return Ok(None);
         }
+        let Source { parent, manifest } = source;
+        let prefetch = manifest
+            .filter(|_| self.is_woken)
+            .map(|manifest| Opening::start_prefetch(&self.manager, stored.head.id, &manifest));
         let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: stored.head.id };
-        match run_until_request_end(self.pin_snapshot(&stored, parent, pin).boxed()).await.flatten() {
-            Ok(Some(head)) => self.commit_fork(&stored, head, pin).boxed().await,
+        let write_markers = self.manager.heads.write_incarnation_markers(Class::Control.into(), &stored);
+        let prepare_commit = async {
+            let (head, is_newest, ()) =
+                futures::join!(self.pin_snapshot(&stored, parent.clone(), pin), is_newest, write_markers);
+            let head = head?.filter(|_| is_newest);
+            check_request_scope(&*self.manager.environment).map(|()| head)
+        };
+        match run_until_request_end(prepare_commit.boxed()).await.flatten() {
+            Ok(Some(head)) => self.commit_fork(&stored, head, pin, prefetch).boxed().await,
             result => {
-                let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(pin));
+                let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(&parent, pin));
                 cancellation.and(result).map(|_| None)
             }
         }
     }
 
     /// Rule `KeepPinWhileUndecided`: the owner of `pin` is known never to be committed.
-    async fn delete_pin(&self, pin: PinId) {
+    async fn delete_pin(&self, parent: &Parent, pin: PinId) {
         // GC releases the pin too, so a request that has ended need not wait.
         drop(run_until_request_end(self.manager.get_pin_store().delete_pin(pin)).await);
+        self.manager.collector.request_collection(&parent.key);
     }
 
     fn build_reservation(&self) -> Head {
@@ -186,22 +180,24 @@ impl ForkCreation {
     }
 
     /// Returns the snapshot to pin, and the reservation if the name has never been used.
-    async fn read_parent_and_reserve_name(&self) -> Result<(Parent, Option<StoredHead>)> {
+    async fn read_source_and_reserve_name(&self) -> Result<(Source, Option<Reservation<'_>>)> {
         let ForkSpecification { name, parent_name, snapshot_name, .. } = &self.specification;
         check_request_scope(&*self.manager.environment)?;
         let reserve_name = self.manager.creator.reserve_unused_name(name, self.build_reservation());
         let Some(snapshot_name) = snapshot_name else {
             // A request that must be forwarded to the parent's holder leaves the name unused.
-            return Ok((self.resolve_current_parent().await?, reserve_name.await?));
+            return Ok((Source { parent: self.resolve_current_parent().await?, manifest: None }, reserve_name.await?));
         };
         let read_parent = async {
             let StoredHead { key, head, .. } =
                 self.manager.read_snapshot_source(parent_name, Some(snapshot_name)).await?;
-            Ok(Parent { key, disk_id: head.id, snapshot_id: get_snapshot(parent_name, &head, snapshot_name)?.id })
+            let Snapshot { id: snapshot_id, manifest, .. } = get_snapshot(parent_name, &head, snapshot_name)?.clone();
+            preload_index(&self.manager.prefetcher, &manifest);
+            Ok(Source { parent: Parent { key, disk_id: head.id, snapshot_id }, manifest: Some(manifest) })
         };
         match futures::join!(read_parent, reserve_name) {
             (Err(error), Ok(Some(reservation))) => {
-                self.manager.creator.cancel_creation(reservation).await.and(Err(error))
+                self.manager.creator.cancel_creation(reservation.stored).await.and(Err(error))
             }
             (parent, reservation) => Ok((parent?, reservation?)),
         }
@@ -228,17 +224,16 @@ impl ForkCreation {
     async fn pin_snapshot(&self, reservation: &StoredHead, mut parent: Parent, pin: PinId) -> Result<Option<Head>> {
         let (manager, body) = (&self.manager, Pin::Fork(reservation.key.clone()));
         check_request_scope(&*manager.environment)?;
-        futures::join!(
-            manager.get_pin_store().create_pin(pin, &body, Some(&manager.heads.hedges)),
-            manager.heads.write_incarnation_marker(Class::Control.into(), &reservation.key)
-        );
+        if self.specification.snapshot_name.is_none() {
+            self.start_parent_upload();
+        }
+        manager.get_pin_store().create_pin(pin, &body, Some(&manager.heads.hedges)).await;
         let snapshot = match &self.specification.snapshot_name {
             Some(snapshot_name) => Some(manager.confirm_snapshot(&parent.key, snapshot_name, pin).await?),
             None => self.add_marked_snapshot(&mut parent).await?,
         };
         let inherited = &self.specification.inherited_snapshots;
         let snapshots = Box::pin(pin_inherited_snapshots(manager, reservation, &parent, inherited)).await?;
-        check_request_scope(&*manager.environment)?;
         Ok(snapshot.map(|snapshot| {
             let mut head = reservation.head.clone();
             protocol::head::commit_fork(&mut head, parent, &snapshot);
@@ -246,6 +241,17 @@ impl ForkCreation {
             protocol::head::set_labels(&mut head, self.specification.labels.clone());
             head
         }))
+    }
+
+    /// Uploads the writes of a parent that is awake here, so that [`Self::add_marked_snapshot`] only has to swap its head.
+    fn start_parent_upload(&self) {
+        let (manager, name) = (&self.manager, &self.specification.parent_name);
+        // A parent that other requests wait for is not given further work.
+        if let Some(guard) = manager.name_locks.lock_name(name).now_or_never()
+            && let Some(disk) = manager.get_open_disk(name)
+        {
+            manager.environment.spawn(async move { drop((disk.upload_completed_writes().await, guard)) });
+        }
     }
 
     /// Rule `PinBeforeMarkedSnapshot`: gives `parent` the pinned snapshot. It is marked from the start, so it ends with its
@@ -266,10 +272,16 @@ impl ForkCreation {
     }
 
     /// Swaps `reservation` to `head`. Returns `None` if the reservation has been cancelled or replaced.
-    async fn commit_fork(&self, reservation: &StoredHead, head: Head, pin: PinId) -> Result<Option<Fork>> {
+    async fn commit_fork(
+        &self,
+        reservation: &StoredHead,
+        head: Head,
+        pin: PinId,
+        prefetch: Option<WakePrefetch>,
+    ) -> Result<Option<Fork>> {
         let manager = &self.manager;
         let (stored, disk) = match self.is_woken {
-            true => manager.commit_and_open_disk(reservation, head.clone()).await?,
+            true => self.commit_and_open_disk(reservation.clone(), head.clone(), prefetch).await?,
             false => {
                 (manager.heads.swap_head(Class::Control.into(), reservation, head.clone()).await?.into_current(), None)
             }
@@ -278,10 +290,31 @@ impl ForkCreation {
         if stored.head.id != head.id {
             return Ok(None);
         } else if stored.head.was_never_live {
-            self.delete_pin(pin).await;
+            self.delete_pin(head.parent.as_ref().expect("a fork has a parent"), pin).await;
             return Ok(None);
         }
         Ok(Some(Fork { stored: restore_first_version(stored, head), already_existed: false, disk }))
+    }
+
+    /// Swaps `reservation` to the live `head`, with this host as its holder. Returns the head's next version, and the open
+    /// disk unless another swap has preceded or followed that one.
+    async fn commit_and_open_disk(
+        &self,
+        reservation: StoredHead,
+        head: Head,
+        prefetch: Option<WakePrefetch>,
+    ) -> Result<(StoredHead, Option<Arc<Disk>>)> {
+        let commit = async move |manager: Arc<DiskManager>, name| {
+            // This host may not have noticed that it lost the previous disk of that name.
+            if manager.confirm_open_disk(&name, None).await?.is_some() {
+                let write = manager.heads.swap_head(Class::Control.into(), &reservation, head).await?;
+                return Ok((write.into_current(), None));
+            }
+            let opening = Opening { manager: &manager, attachment: manager.generate_attachment(), prefetch };
+            let (write, disk) = opening.swap_head(&reservation, head).await?;
+            Ok((write.into_current(), disk))
+        };
+        self.manager.try_run_exclusively(&self.specification.name, commit).await
     }
 
     /// Fails unless the live head `stored` is a fork of `parent` that the same request has created.

@@ -145,9 +145,8 @@ impl DiskManager {
                 };
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch =
-                WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest.clone(), Admission::Immediate);
-            Ok(manager.start_disk(stored, manifest, log, prefetch))
+            let prefetch = WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest, Admission::Immediate);
+            Ok(manager.start_disk(stored, log, prefetch))
         });
         adoption.await
     }

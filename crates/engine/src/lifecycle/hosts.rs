@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use wakedisk_format::{DiskName, LogDescriptor, LogId, LogState};
+use wakedisk_format::{LogDescriptor, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -41,14 +41,6 @@ impl DiskManager {
     /// retention has passed.
     pub async fn sweep_logs(&self) -> u64 {
         self.recoverer.sweep_logs().await.len() as u64
-    }
-
-    /// If `name` is a fork, returns its parent's id, and the API URL of the host on which the parent is awake.
-    pub async fn locate_parent(&self, name: &DiskName) -> Result<Option<(u128, Option<String>)>> {
-        let requester = Class::Control.into();
-        let Some(parent) = self.heads.read_live_head(requester, name).await?.head.parent else { return Ok(None) };
-        let holder = self.heads.read_head(requester, &parent.key).await?.and_then(|stored| stored.head.holder);
-        Ok(Some((parent.disk_id.into(), holder.map(|holder| holder.api_url))))
     }
 
     /// Returns the takeovers that began within `max_age`, oldest first, except those of superseded logs.

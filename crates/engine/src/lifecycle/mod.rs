@@ -14,6 +14,7 @@ mod hosts;
 mod import;
 mod interruption;
 mod labels;
+mod location;
 mod lost_log;
 mod release;
 mod snapshots;
@@ -112,26 +113,26 @@ impl DiskManager {
     /// Like [`Self::get_owned_disk`], but reads the head, and is `None` too if a purge has replaced it.
     pub async fn get_unpurged_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
         // An unreadable head is no evidence of a purge.
-        drop(self.close_purged_disk(name).await);
+        drop(self.close_if_purged(&*self.get_open_disk(name)?).await);
         self.get_owned_disk(name).await
     }
 
-    /// Closes the open disk `name` if its head has another disk id. The purge of a damaged head frees the name without
+    /// Closes `disk` if its head has another disk id, and returns whether it has. The purge of a damaged head frees the name without
     /// sealing the holder's log, so the lease does not show it.
-    async fn close_purged_disk(&self, name: &DiskName) -> Result<()> {
-        let Some(disk) = self.get_open_disk(name) else { return Ok(()) };
+    async fn close_if_purged(&self, disk: &Disk) -> Result<bool> {
         let read_disk_id = || async {
             self.heads.read_existing_head(Class::Control.into(), disk.key()).await.map(|stored| stored.head.id)
         };
-        if read_until_confirmed(read_disk_id, Result::is_ok).await? != disk.id() {
+        let is_purged = read_until_confirmed(read_disk_id, Result::is_ok).await? != disk.id();
+        if is_purged {
             disk.close_after_purge().await;
         }
-        Ok(())
+        Ok(is_purged)
     }
 
     /// Starts the write that a wake of `name` must await before its swap.
-    fn prepare_wake(&self, name: &DiskName) -> Option<HolderEntryGuard> {
-        Some(self.heads.index_writer.prepare_holder_entry(&self.logs.get_newest()?.get_holder(), name))
+    fn prepare_wake(&self, name: &DiskName, is_hedged: bool) -> Option<HolderEntryGuard> {
+        Some(self.heads.index_writer.prepare_holder_entry(&self.logs.get_newest()?.get_holder(), name, is_hedged))
     }
 
     fn to_arc(&self) -> Arc<Self> {

@@ -69,7 +69,7 @@ impl ReleaseProgress {
         }
     }
 
-    fn check_version(&self, stored: &StoredHead, expected_version: Option<ContentVersion>) -> Result<()> {
+    pub fn check_version(&self, stored: &StoredHead, expected_version: Option<ContentVersion>) -> Result<()> {
         let has_ended = |id| id != stored.head.attachment_id || stored.head.is_resumable;
         let StoredHead { key, head, .. } = stored;
         let result = check_attachment_version(&key.name, DiskVersion::new(key, head));

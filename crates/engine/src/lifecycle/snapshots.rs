@@ -135,7 +135,19 @@ impl DiskManager {
             Ok(())
         };
         let options = ReleaseOptions { is_repetition_unsafe: true, ..policy.into() };
-        let edit = |query| self.edit_disk(disk_name, options, query, add.clone());
+        let edit = |query: SnapshotQuery| {
+            let add = add.clone();
+            self.run_exclusively(disk_name, async move |manager, name| {
+                // Unlike `edit_disk`, this reads the head only after a failure: a swap shows that no purge has replaced it.
+                if let Some(disk) = manager.get_owned_disk(&name).await {
+                    let result = disk.edit_head(query.clone(), add.clone()).await;
+                    if result.is_ok() || manager.close_if_purged(&disk).await != Ok(true) {
+                        return result;
+                    }
+                }
+                manager.edit_released_head(&name, options, &query, add).await
+            })
+        };
         // Only the pages show that a name is unused.
         if has_name { edit(query).await } else { retry_without_pages(query, edit).await }
     }

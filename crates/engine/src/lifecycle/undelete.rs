@@ -204,7 +204,16 @@ impl Undelete {
     async fn try_undelete_disk(&self) -> Result<Option<(StoredHead, bool)>> {
         let (manager, requester) = (&self.manager, Class::Control.into());
         let previous = manager.heads.list_newest_head(requester, &self.new_name).await?;
-        let found = manager.find_deleted_disk(&self.name, self.id, Some(&self.new_name)).await?;
+        let is_source = |StoredHead { key, head, .. }: &StoredHead| {
+            key.name == self.name
+                && head.state == DiskState::SoftDeleted
+                && head.destination.is_none()
+                && self.id.is_none_or(|id| id == head.id)
+        };
+        let found = match previous.clone().filter(is_source) {
+            Some(found) => found,
+            None => manager.find_deleted_disk(&self.name, self.id, Some(&self.new_name)).await?,
+        };
         let (mut current, mut is_outdated) = (found.clone(), false);
         // Another disk may have taken the key of a lost head.
         while current.head.state == DiskState::SoftDeleted && current.head.id == found.head.id {
@@ -228,8 +237,13 @@ impl Undelete {
     /// Moves `source` to the next incarnation of `new_name`, whose newest head was `previous` before the search for `source`.
     async fn move_head(&self, source: &StoredHead, previous: Option<&StoredHead>) -> Result<Move> {
         let (manager, heads, requester) = (&self.manager, &self.manager.heads, Class::Control.into());
-        // Rule `ReadSourceBeforeDestination` forbids taking the incarnation from `previous`.
-        let newest = match heads.list_newest_head(requester, &self.new_name).await? {
+        let is_finalized = manager.gate.is_finalized().await?;
+        // Rule `ReadSourceBeforeDestination`: a reservation is created only if its key is absent, but a claim must read it.
+        let newest = match is_finalized && previous.is_none_or(|stored| stored.head.state.is_name_free()) {
+            true => previous.cloned(),
+            false => heads.list_newest_head(requester, &self.new_name).await?,
+        };
+        let newest = match newest {
             Some(newest) if !is_reservation_of(&newest, source) => Some(manager.creator.cancel_creation(newest).await?),
             newest => newest,
         };
@@ -240,7 +254,6 @@ impl Undelete {
             newest => newest.as_ref().map_or(0, |stored| stored.key.incarnation + 1),
         };
         let (destination, mut head) = (DiskKey { name: self.new_name.clone(), incarnation }, source.head.clone());
-        let is_finalized = manager.gate.is_finalized().await?;
         check_request_scope(&*manager.environment)?;
         if !is_finalized {
             soft_deletion::claim_destination(&mut head, destination);

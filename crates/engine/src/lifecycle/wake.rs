@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wakedisk_format::{AttachmentId, DiskName, Head};
+use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, ManifestRef};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -56,7 +56,8 @@ impl DiskManager {
         expected_version: Option<ContentVersion>,
     ) -> Result<Arc<Disk>> {
         self.try_run_exclusively(name, async move |manager, name| {
-            manager.open_disk(&name, mode, expected_version).await
+            let (manager, name, progress) = (&*manager, &name, ReleaseProgress::default());
+            Wake { manager, name, mode, expected_version, progress, may_have_landed: false }.open_disk().await
         })
         .await
     }
@@ -71,12 +72,14 @@ impl DiskManager {
             .await
     }
 
-    async fn confirm_open_disk(
+    pub(super) async fn confirm_open_disk(
         &self,
         name: &DiskName,
         expected_version: Option<ContentVersion>,
     ) -> Result<Option<Arc<Disk>>> {
-        self.close_purged_disk(name).await?;
+        if let Some(disk) = self.get_open_disk(name) {
+            self.close_if_purged(&disk).await?;
+        }
         let Some(disk) = self.get_owned_disk(name).await else { return Ok(None) };
         check_attachment_version(name, disk.get_info().version)?;
         check_content_version(name, expected_version, disk.get_content_version())?;
@@ -131,118 +134,129 @@ impl DiskManager {
         Ok(DiskInfo::from(&stored.await?))
     }
 
-    /// `stored` names `log` as the holder, and `manifest` is its manifest.
-    pub(super) fn start_disk(
-        &self,
-        stored: StoredHead,
-        manifest: Arc<Manifest>,
-        log: Arc<Log>,
-        prefetch: WakePrefetch,
-    ) -> Arc<Disk> {
-        let disk = Disk::open(self.disk_services.clone(), self.checkpointer_services.clone(), stored, manifest, log);
+    /// `stored` names `log` as the holder, and `prefetch` has its manifest.
+    pub(super) fn start_disk(&self, stored: StoredHead, log: Arc<Log>, prefetch: WakePrefetch) -> Arc<Disk> {
+        let (services, manifest) = (self.disk_services.clone(), prefetch.manifest.clone());
+        let disk = Disk::open(services, self.checkpointer_services.clone(), stored, manifest, log);
         self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
         disk.adopt_prefetch(prefetch);
         self.disks.insert(disk.clone());
         disk
     }
+}
 
-    /// Swaps `reservation` to the live `head`, with this host as its holder. Returns the head's next version, and the open
-    /// disk unless another swap has preceded or followed that one.
-    pub(super) async fn commit_and_open_disk(
-        &self,
-        reservation: &StoredHead,
-        mut head: Head,
-    ) -> Result<(StoredHead, Option<Arc<Disk>>)> {
-        let (name, reservation) = (&reservation.key.name, reservation.clone());
-        self.try_run_exclusively(name, async move |manager, name| {
-            // This host may not have noticed that it lost the previous disk of that name.
-            let is_name_open = manager.confirm_open_disk(&name, None).await?.is_some();
-            let manifest = Manifest::new(head.manifest.clone());
-            let prefetch = WakePrefetch::start(&manager.prefetcher, head.id, manifest.clone(), Admission::Queued);
-            let log = manager.logs.wait_for_active().await;
-            if is_name_open {
-                let write = manager.heads.swap_head(Class::Control.into(), &reservation, head).await?;
-                return Ok((write.into_current(), None));
-            }
-            let holder = log.allocate_holder();
-            protocol::head::wake_disk(&mut head, holder.clone(), manager.generate_attachment());
-            Ok(match manager.heads.swap_head(Class::Control.into(), &reservation, head).await? {
-                HeadWrite::Written(stored) => {
-                    (stored.clone(), Some(manager.start_disk(stored, manifest, log, prefetch)))
-                }
-                HeadWrite::Conflict(current) => {
-                    log.record_swap_conflict(&holder, &current.head);
-                    (current, None)
-                }
-            })
-        })
-        .await
+/// The swap that makes this host the holder of a head.
+pub(super) struct Opening<'a> {
+    pub manager: &'a DiskManager,
+    pub attachment: Attachment,
+    /// Is replaced if it has another manifest than the head.
+    pub prefetch: Option<WakePrefetch>,
+}
+
+impl Opening<'_> {
+    pub fn start_prefetch(manager: &DiskManager, disk_id: DiskId, manifest: &ManifestRef) -> WakePrefetch {
+        WakePrefetch::start(&manager.prefetcher, disk_id, Manifest::new(manifest.clone()), Admission::Queued)
     }
 
-    async fn open_disk(
-        &self,
-        name: &DiskName,
-        mode: WakeMode,
-        expected_version: Option<ContentVersion>,
-    ) -> Result<Arc<Disk>> {
-        if let Some(disk) = self.confirm_open_disk(name, expected_version).await? {
+    /// Replaces `current` by `head` with this host as its holder. Returns the open disk unless the swap has conflicted.
+    pub async fn swap_head(self, current: &StoredHead, mut head: Head) -> Result<(HeadWrite, Option<Arc<Disk>>)> {
+        let Self { manager, attachment, prefetch } = self;
+        let prefetch = prefetch.filter(|prefetch| prefetch.manifest.reference == head.manifest);
+        let prefetch = prefetch.unwrap_or_else(|| Self::start_prefetch(manager, head.id, &head.manifest));
+        let log = manager.logs.wait_for_active().await;
+        let holder = log.allocate_holder();
+        protocol::head::wake_disk(&mut head, holder.clone(), attachment);
+        let write = manager.heads.swap_head(Class::Control.into(), current, head).await?;
+        let disk = match &write {
+            HeadWrite::Written(stored) => Some(manager.start_disk(stored.clone(), log, prefetch)),
+            HeadWrite::Conflict(current) => {
+                log.record_swap_conflict(&holder, &current.head);
+                None
+            }
+        };
+        Ok((write, disk))
+    }
+}
+
+/// One request for a wake.
+struct Wake<'a> {
+    manager: &'a DiskManager,
+    name: &'a DiskName,
+    mode: WakeMode,
+    expected_version: Option<ContentVersion>,
+    progress: ReleaseProgress,
+    /// A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
+    may_have_landed: bool,
+}
+
+impl Wake<'_> {
+    async fn open_disk(mut self) -> Result<Arc<Disk>> {
+        let (manager, name) = (self.manager, self.name);
+        if let Some(disk) = manager.confirm_open_disk(name, self.expected_version).await? {
             return Ok(disk);
         }
-        let _entry = self.prepare_wake(name);
-        let policy = InterruptionPolicy::DiscardWrites;
-        let options = ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..policy.into() };
-        // A swap that landed has ended the previous attachment, so the wake can no longer be reported as refused.
-        let (mut may_have_landed, mut progress) = (false, ReleaseProgress::default());
+        let _entry = manager.prepare_wake(name, true);
+        // Only the success of its swap shows that this version is current, so an error waits for a read of the head.
+        if let Some(stored) = manager.heads.take_released_head(name)
+            && self.progress.check_version(&stored, self.expected_version).is_ok()
+            && check_request_scope(&*manager.environment).is_ok()
+            && let Ok(Some(disk)) = self.try_open_head(&stored, false).await
+        {
+            return Ok(disk);
+        }
         loop {
-            let result = match mode {
-                WakeMode::Normal => {
-                    let result = self.ensure_released(name, options).await;
-                    result.and_then(|stored| self.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored))
-                }
-                WakeMode::Force | WakeMode::Resume(_) => self.wait_for_release(name, options, &mut progress).await,
-            };
-            let stored = match result {
-                Err(
-                    error @ (EngineError::HeldElsewhere { .. }
-                    | EngineError::Suspended(_)
-                    | EngineError::PreconditionFailed(_)),
-                ) if may_have_landed => {
-                    return Err(EngineError::Fenced(format!(
-                        "this host may have held the disk briefly, but now {error}"
-                    )));
-                }
-                result => result?,
-            };
-            let attachment = match mode {
-                WakeMode::Resume(id) if protocol::head::can_resume(&stored.head, id) => {
-                    Attachment { id, ..self.generate_attachment() }
-                }
-                WakeMode::Resume(_) => {
-                    return Err(EngineError::Conflict(format!("disk {name} was opened or changed since it slept")));
-                }
-                WakeMode::Normal | WakeMode::Force => self.generate_attachment(),
-            };
-            // This host may not have noticed that it lost the disk under the name that it had before an undelete.
-            if let Some(previous) = self.disks.get_all().into_iter().find(|disk| disk.id() == stored.head.id) {
-                drop(previous.confirm_ownership().await);
-            }
-            let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch = WakePrefetch::start(&self.prefetcher, stored.head.id, manifest.clone(), Admission::Queued);
-
-            let log = self.logs.wait_for_active().await;
-            let (mut head, holder) = (stored.head.clone(), log.allocate_holder());
-            if progress.is_release_confirmed(&head) {
-                protocol::head::confirm_release(&mut head);
-            }
-            protocol::head::wake_disk(&mut head, holder.clone(), attachment);
-            let (epoch, wake_nonce) = (head.epoch, head.wake_nonce);
-            match self.heads.swap_head(Class::Control.into(), &stored, head).await? {
-                HeadWrite::Written(stored) => return Ok(self.start_disk(stored, manifest, log, prefetch)),
-                HeadWrite::Conflict(StoredHead { head, .. }) => {
-                    log.record_swap_conflict(&holder, &head);
-                    may_have_landed |= head.epoch > epoch || head.wake_nonce == wake_nonce;
-                }
+            let stored = self.wait_for_release().await?;
+            if let Some(disk) = self.try_open_head(&stored, true).await? {
+                return Ok(disk);
             }
         }
+    }
+
+    async fn wait_for_release(&mut self) -> Result<StoredHead> {
+        let Self { manager, name, mode, expected_version, .. } = *self;
+        let policy = InterruptionPolicy::DiscardWrites;
+        let options = ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..policy.into() };
+        let result = match mode {
+            WakeMode::Normal => {
+                let result = manager.ensure_released(name, options).await;
+                result.and_then(|stored| manager.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored))
+            }
+            WakeMode::Force | WakeMode::Resume(_) => manager.wait_for_release(name, options, &mut self.progress).await,
+        };
+        result.map_err(|error| match error {
+            EngineError::HeldElsewhere { .. } | EngineError::Suspended(_) | EngineError::PreconditionFailed(_)
+                if self.may_have_landed =>
+            {
+                EngineError::Fenced(format!("this host may have held the disk briefly, but now {error}"))
+            }
+            error => error,
+        })
+    }
+
+    /// Returns `None` if the released version `stored` has been replaced. It `is_read` if this request has read it.
+    async fn try_open_head(&mut self, stored: &StoredHead, is_read: bool) -> Result<Option<Arc<Disk>>> {
+        let (manager, mut head) = (self.manager, stored.head.clone());
+        let attachment = match self.mode {
+            WakeMode::Resume(id) if protocol::head::can_resume(&head, id) => {
+                Attachment { id, ..manager.generate_attachment() }
+            }
+            WakeMode::Resume(_) => {
+                return Err(EngineError::Conflict(format!("disk {} was opened or changed since it slept", self.name)));
+            }
+            WakeMode::Normal | WakeMode::Force => manager.generate_attachment(),
+        };
+        // This host may not have noticed that it lost the disk under the name that it had before an undelete.
+        if let Some(previous) = manager.disks.get_all().into_iter().find(|disk| disk.id() == head.id) {
+            drop(previous.confirm_ownership().await);
+        }
+        if self.progress.is_release_confirmed(&head) {
+            protocol::head::confirm_release(&mut head);
+        }
+        let (write, disk) = Opening { manager, attachment, prefetch: None }.swap_head(stored, head).await?;
+        if let HeadWrite::Conflict(current) = write {
+            let is_followed = current.head.epoch > stored.head.epoch + 1 && (is_read || current.may_follow_own_swap);
+            self.may_have_landed |= is_followed || current.head.wake_nonce == attachment.wake_nonce;
+        }
+        Ok(disk)
     }
 }

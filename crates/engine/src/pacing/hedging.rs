@@ -87,11 +87,15 @@ impl HedgeBudget {
     }
 
     /// Like [`Self::choose_copy_count`], for the small object at `key`, which all hosts may be reading at once.
-    pub fn choose_shared_copy_count(&self, class: Class, key: &str) -> usize {
+    pub fn choose_shared_copy_count(&self, class: Class, key: &str, max_count: usize) -> usize {
         if !is_urgent(class) {
             return 1;
         }
-        let max_count = self.take_directory_copies(key, Direction::Read, self.hedge_count.min(MAX_METADATA_COPY_COUNT));
+        let max_count = self.take_directory_copies(
+            key,
+            Direction::Read,
+            max_count.min(self.hedge_count).min(MAX_METADATA_COPY_COUNT),
+        );
         self.take_metadata_copies(class, 0, max_count)
     }
 

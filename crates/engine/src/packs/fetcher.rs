@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::{Cache, FrameKey, Lookup};
-use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Location, keys};
+use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Fragment, Location, keys};
 use wakedisk_store::{Environment, Pool, Requester};
 
 use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
@@ -292,6 +292,18 @@ impl Fetcher {
                 });
             }
             return Ok(entries);
+        }
+    }
+
+    /// Requests the missing frames of `fragments`, which a guest is about to read, if the budget has copies for them.
+    pub fn start_hedged_fetch(self: &Arc<Self>, requester: Requester, fragments: &[Fragment]) {
+        let locations = fragments.iter().map(|fragment| fragment.location);
+        let missing = Vec::from_iter(locations.filter(|location| self.is_missing(*location)));
+        if self.reader.hedges.may_overtake_prefetch() {
+            for entries in coalesce_ranges(self.in_flight.claim_entries(&missing, &Source::Demand, false).1) {
+                let range = self.in_flight.guard_range(entries);
+                self.environment.spawn(self.clone().fetch_range(requester, EntryKind::Frame, range, 0, true));
+            }
         }
     }
 

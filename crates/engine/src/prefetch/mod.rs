@@ -19,7 +19,7 @@ use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 use self::fragments::get_frame_size;
 pub(crate) use self::fragments::{EXTENSION_CHUNK_COUNT, is_small_fragment, select_extensions, select_small_fragments};
 pub(crate) use self::tracker::{Distance, Hint, ReadTracker};
-pub(crate) use self::wake::{Admission, WakePrefetch};
+pub(crate) use self::wake::{Admission, WakePrefetch, preload_index};
 use crate::config::EngineConfig;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
 use crate::pacing::wakes::WakeAdmission;

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_format::{AccessHistory, BlockMask, CHUNK_SIZE, DiskId, Location, MAX_DISK_SIZE};
+use wakedisk_format::{AccessHistory, BlockMask, CHUNK_SIZE, DiskId, Location, MAX_DISK_SIZE, ManifestRef};
 use wakedisk_store::{Class, Requester};
 
 use super::{Plan, Prefetcher, Purpose, get_group_chunks};
+use crate::pacing::wakes::PERMIT_TIMEOUT;
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::packs::page_cache::CacheMode;
+
+/// The cache owner of pages whose disk may never be opened here.
+const PRELOAD_OWNER: u128 = u128::MAX - 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Admission {
@@ -22,6 +27,7 @@ pub(crate) enum Admission {
 }
 
 pub(crate) struct WakePrefetch {
+    pub manifest: Arc<Manifest>,
     /// Receives the history once its frames are claimed. It is empty if the disk has none that is readable.
     pub history: oneshot::Receiver<Arc<AccessHistory>>,
     /// Signals that no history is waiting for admission.
@@ -39,8 +45,10 @@ impl WakePrefetch {
         // The guest's first reads need these pages, so they are as urgent as those reads.
         let requester = Requester { class: Class::DemandRead, owner: disk_id.into() };
         let location = manifest.reference.history.filter(|_| prefetcher.limits.recorded_chunk_count > 0);
-        let (loader, queued) =
-            (Loader { prefetcher: prefetcher.clone(), manifest, requester, admission }, admitted.clone().drop_guard());
+        let (loader, queued) = (
+            Loader { prefetcher: prefetcher.clone(), manifest: manifest.clone(), requester, admission },
+            admitted.clone().drop_guard(),
+        );
         prefetcher.supervisor.spawn_task("wake prefetch", async move {
             let prefetch = async {
                 match location {
@@ -53,8 +61,26 @@ impl WakePrefetch {
             };
             cancellation.run_until_cancelled(prefetch).await;
         });
-        Self { history, admitted, guard }
+        Self { manifest, history, admitted, guard }
     }
+}
+
+/// Starts loading the pages that the prefetch of a wake begins with, unless wakes are waiting for admission.
+pub(crate) fn preload_index(prefetcher: &Arc<Prefetcher>, reference: &ManifestRef) {
+    let Some(permit) = prefetcher.wakes.try_admit(reference) else { return };
+    let (packs, manifest) = (prefetcher.packs.clone(), Manifest::new(reference.clone()));
+    let history = reference.history.filter(|_| prefetcher.limits.recorded_chunk_count > 0);
+    let load = async move {
+        let (pages, requester) = (&packs.pages, Requester { class: Class::DemandRead, owner: PRELOAD_OWNER });
+        let history =
+            history.map(|location| pages.load_page::<AccessHistory>(requester, CacheMode::ReadWrite, location));
+        let mut views = [ChunkView::new(0, BlockMask::MAX)];
+        // Errors are left to the reads that need the pages.
+        drop(join(OptionFuture::from(history), manifest.resolve_views(pages, requester, &mut views)).await);
+    };
+    prefetcher
+        .supervisor
+        .spawn_task("index preload", async move { drop((timeout(PERMIT_TIMEOUT, load).await, permit)) });
 }
 
 struct Loader {
@@ -67,7 +93,7 @@ struct Loader {
 impl Loader {
     async fn run_when_admitted<T>(&self, load: impl Future<Output = T>) -> T {
         match self.admission {
-            Admission::Queued => self.prefetcher.wakes.run_load(load).await,
+            Admission::Queued => self.prefetcher.wakes.run_load(&self.manifest.reference, load).await,
             Admission::Immediate => load.await,
         }
     }
@@ -108,6 +134,9 @@ impl Loader {
         let mut views: Vec<ChunkView> = chunks.into_iter().map(|chunk| ChunkView::new(chunk, BlockMask::MAX)).collect();
         // After an error, the views that remain unresolved have no frames.
         drop(self.manifest.resolve_views(&self.prefetcher.packs.pages, self.requester, &mut views).await);
+        if let Some(view) = views.first() {
+            self.prefetcher.packs.fetcher.start_hedged_fetch(self.requester, &view.fragments);
+        }
         let fragments = views.into_iter().flat_map(|view| view.fragments);
         Plan::claim_frames(&self.prefetcher, self.requester.owner, fragments, Purpose::History)
     }

@@ -1,7 +1,7 @@
 //! Wakes that require a content version.
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{ContentVersion, EngineError, WakeMode};
+use wakedisk_engine::{ContentVersion, EngineError, ForkSpecification, WakeMode};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name};
 
@@ -137,7 +137,7 @@ async fn fork_or_restore_has_the_version_of_its_snapshot_until_it_changes() {
     assert_eq!(host.engine.sleep_disk(&base).await.unwrap().content_version, Some(version));
     host.update_disk("base", &image, [0]).await;
     host.create_fork("middle", "base", "v1").await;
-    host.engine.fork_current_content(&name, &parse_name("middle"), Default::default()).await.unwrap();
+    host.engine.fork_disk(ForkSpecification::new(&name, &parse_name("middle"), None)).await.unwrap();
     host.create_snapshot("disk", "unwritten").await;
     for operation in ["write", "resize"] {
         // The second wake finds the disk awake.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wakedisk_engine::EngineError;
+use wakedisk_engine::{EngineError, ForkSpecification};
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
@@ -104,7 +104,7 @@ async fn damaged_head_that_keeps_the_data_of_a_fork_is_not_purged() {
             host.engine.soft_delete_disk(&middle).await.unwrap();
             host.engine.undelete_disk(&middle, None, &fork).await.unwrap();
         } else {
-            host.engine.fork_current_content(&fork, &middle, Default::default()).await.unwrap();
+            host.engine.fork_disk(ForkSpecification::new(&fork, &middle, None)).await.unwrap();
         }
         flip_bit(&cluster, "heads/middle/00000000");
         host.delete_disk("base").await;
@@ -146,7 +146,7 @@ async fn damaged_head_is_not_purged_before_its_damaged_fork() {
     host.create_filled_disk("base", 4).await;
     host.create_snapshot("base", "v1").await;
     host.create_fork("middle", "base", "v1").await;
-    host.engine.fork_current_content(&fork, &middle, Default::default()).await.unwrap();
+    host.engine.fork_disk(ForkSpecification::new(&fork, &middle, None)).await.unwrap();
     flip_bit(&cluster, "heads/middle/00000000");
     flip_bit(&cluster, "heads/fork/00000000");
     let result = host.engine.purge_damaged_heads(&middle).await;
@@ -255,7 +255,7 @@ async fn purge_is_refused_for_a_fork_whose_head_is_restored_meanwhile() {
     let (cluster, [middle, fork]) = (Cluster::default(), ["middle", "fork"].map(parse_name));
     let host = cluster.start_host().await;
     create_fork_of_purged_disk(&host, "middle").await;
-    host.engine.fork_current_content(&fork, &middle, Default::default()).await.unwrap();
+    host.engine.fork_disk(ForkSpecification::new(&fork, &middle, None)).await.unwrap();
     flip_bit(&cluster, "heads/middle/00000000");
     flip_bit(&cluster, "heads/fork/00000000");
     let gate = host.hold_requests(Method::List, "pins/");

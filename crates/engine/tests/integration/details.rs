@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{DiskFilter, DiskInfo, EngineError, GcConfig, Labels, ReleaseReason, WakeMode};
+use wakedisk_engine::{
+    DiskFilter, DiskInfo, EngineError, ForkSpecification, GcConfig, Labels, ReleaseReason, WakeMode,
+};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 
@@ -108,11 +110,11 @@ async fn fork_of_the_current_content_has_unflushed_writes_and_leaves_no_snapshot
     let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
     image.write_blocks(&disk, 0..32).await;
     for already_existed in [false, true] {
-        let creation = host.engine.fork_current_content(&fork, &name, Labels::new()).await.unwrap();
+        let creation = host.engine.fork_disk(ForkSpecification::new(&fork, &name, None)).await.unwrap();
         assert_eq!(creation.already_existed, already_existed);
         image.clone().write_blocks(&disk, 0..32).await;
     }
-    let result = host.engine.fork_current_content(&name, &name, Labels::new()).await;
+    let result = host.engine.fork_disk(ForkSpecification::new(&name, &name, None)).await;
     assert!(matches!(result, Err(EngineError::AlreadyExists(_))));
     assert_eq!(list_snapshot_names(&host, "disk").await, [""; 0]);
     host.sleep_disk("disk").await;

@@ -111,7 +111,7 @@ async fn reservation_at_the_key_of_a_lost_tombstone_hides_no_disk() {
     for key in ["heads/fork/00000000", "heads/fork/00000001"] {
         cluster.store.set_object(key, None);
     }
-    let listing = forking_host.hold_requests(Method::List, "heads/fork/");
+    let listing = forking_host.hold_requests(Method::Get, "heads/fork/-exists-");
     let [name, parent, snapshot] = ["fork", "parent", "base"].map(parse_name);
     let (result, ()) = tokio::join!(forking_host.engine.create_fork(&name, &parent, &snapshot), async {
         crate::fixture::sleep_seconds(1).await;

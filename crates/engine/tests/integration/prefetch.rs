@@ -139,7 +139,8 @@ async fn overtakes_stalled_prefetch_and_replaces_failed_one() {
         gate.wait_until_reached().await;
         sleep_seconds(1).await;
         host.connection.clear_interceptor();
-        let duration = read_blocks(&disk, &image, list_scattered_blocks().take(1)).await;
+        // The history's first chunk is requested like a read.
+        let duration = read_blocks(&disk, &image, list_scattered_blocks().skip(1).take(1)).await;
         assert!((LATENCY..max_duration).contains(&duration), "hedge_count={hedge_count} duration={duration:?}");
         host.sleep_disk("disk").await;
     }
@@ -391,6 +392,11 @@ async fn busy_host_queues_histories_but_not_wakes_and_bounds_the_wait_of_reads()
             image.write_blocks(&disk, blocks.clone()).await;
             read_blocks(&disk, &image, blocks.clone()).await;
             previous_host.sleep_disk(name).await;
+            // The count of a large disk gives its wake the greatest weight.
+            let key = format!("heads/{name}/00000000");
+            let mut head = Head::decode(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+            head.manifest.runs[0].extent_count = 1 << 20;
+            cluster.store.set_object(&key, Some(head.encode_finalized(&key)));
             if is_held {
                 previous_host.wake_disk(name).await;
             }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::{EngineError, ForkSpecification, WakeMode};
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_unfinalized_cluster;
 
 /// Loses the response to the next swap of a head, and holds every later request of `host` until the gate opens.
 fn lose_swap_response(host: &Host) -> Gate {
@@ -172,7 +173,7 @@ async fn fork_and_export_of_the_current_content_succeed_after_a_late_refusal() {
             if is_export {
                 slow.engine.begin_export(&name, None).await.map(drop)
             } else {
-                slow.engine.fork_current_content(&parse_name("fork"), &name, Default::default()).await.map(drop)
+                slow.engine.fork_disk(ForkSpecification::new(&parse_name("fork"), &name, None)).await.map(drop)
             }
         };
         let swap_twice = async {
@@ -186,7 +187,7 @@ async fn fork_and_export_of_the_current_content_succeed_after_a_late_refusal() {
 
 #[tokio::test(start_paused = true)]
 async fn overtaken_undelete_returns_the_last_disk_of_its_name() {
-    for (disk_count, skip_count) in [(2, 0), (2, 1), (1, 0), (1, 1)] {
+    for (disk_count, method) in [(2, Method::Get), (2, Method::Put), (1, Method::Get), (1, Method::Put)] {
         let (cluster, name) = (Cluster::default(), parse_name("disk"));
         let (slow, peer) = (cluster.start_host().await, cluster.start_host().await);
         let mut expected_id = String::new();
@@ -194,41 +195,45 @@ async fn overtaken_undelete_returns_the_last_disk_of_its_name() {
             expected_id = peer.engine.create_disk(&name, DISK_SIZE).await.unwrap().disk.id;
             peer.engine.soft_delete_disk(&name).await.unwrap();
         }
-        // Holds the reads that follow the listing with the index `skip_count`.
+        // Holds the reads that follow the listing, or else the reservation.
         let (gate, mut list_count) = (Gate::default(), 0);
         let shared = gate.clone();
         slow.connection.set_interceptor(move |request| {
             let is_head = request.key.starts_with("heads/");
             list_count += usize::from(is_head && request.method == Method::List);
-            (is_head && request.method == Method::Get && list_count > skip_count).then(|| shared.hold_request())
+            (is_head && request.method == method && list_count > 0).then(|| shared.hold_request())
         });
         let undelete_and_delete = async {
             peer.engine.undelete_disk(&name, None, &name).await.unwrap();
             peer.engine.soft_delete_disk(&name).await.unwrap();
         };
         let result = run_overtaken(gate, slow.engine.undelete_disk(&name, None, &name), undelete_and_delete).await;
-        assert_eq!(result.unwrap().disk.id, expected_id, "disk_count={disk_count} skip_count={skip_count}");
+        assert_eq!(result.unwrap().disk.id, expected_id, "disk_count={disk_count} method={method:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn undelete_does_not_skip_a_disk_that_is_deleted_during_its_search() {
-    let (cluster, name) = (Cluster::default(), parse_name("disk"));
-    let (slow, peer) = start_with_sleeping_disk(&cluster).await;
-    peer.engine.soft_delete_disk(&name).await.unwrap();
-    let (gate, mut list_count) = (Gate::default(), 0);
-    let shared = gate.clone();
-    slow.connection.set_interceptor(move |request| {
-        let is_listing = request.key.starts_with("heads/") && request.method == Method::List;
-        list_count += usize::from(is_listing);
-        (is_listing && list_count == 2).then(|| shared.hold_request())
-    });
-    let create_and_delete = async {
-        peer.engine.create_disk(&name, 2 * DISK_SIZE).await.unwrap();
+    // Only a claim lists the name again.
+    for (cluster, method, index) in
+        [(Cluster::default(), Method::Put, 1), (create_unfinalized_cluster(), Method::List, 2)]
+    {
+        let ((slow, peer), name) = (start_with_sleeping_disk(&cluster).await, parse_name("disk"));
         peer.engine.soft_delete_disk(&name).await.unwrap();
-    };
-    let result = run_overtaken(gate, slow.engine.undelete_disk(&name, None, &name), create_and_delete).await;
-    assert_eq!(result.unwrap().disk.size, 2 * DISK_SIZE);
+        let (gate, mut request_count) = (Gate::default(), 0);
+        let shared = gate.clone();
+        slow.connection.set_interceptor(move |request| {
+            let is_counted = request.key.starts_with("heads/") && request.method == method;
+            request_count += usize::from(is_counted);
+            (is_counted && request_count == index).then(|| shared.hold_request())
+        });
+        let create_and_delete = async {
+            peer.engine.create_disk(&name, 2 * DISK_SIZE).await.unwrap();
+            peer.engine.soft_delete_disk(&name).await.unwrap();
+        };
+        let result = run_overtaken(gate, slow.engine.undelete_disk(&name, None, &name), create_and_delete).await;
+        assert_eq!(result.unwrap().disk.size, 2 * DISK_SIZE, "method={method:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -237,7 +242,7 @@ async fn repeated_fork_succeeds_without_its_source() {
     let (holder, host) = start_with_sleeping_disk(&cluster).await;
     let [disk, base, of_snapshot, of_content] = ["disk", "base", "of-snapshot", "of-content"].map(parse_name);
     let fork_snapshot = async |name| host.engine.create_fork(name, &disk, &base).await;
-    let fork_content = async |name| host.engine.fork_current_content(name, &disk, Default::default()).await;
+    let fork_content = async |name| host.engine.fork_disk(ForkSpecification::new(name, &disk, None)).await;
     host.create_snapshot("disk", "base").await;
     fork_snapshot(&of_snapshot).await.unwrap();
     fork_content(&of_content).await.unwrap();
@@ -265,7 +270,7 @@ async fn fork_of_an_earlier_release_is_no_fork_of_the_current_content() {
     let mut head = wakedisk_format::Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
     (head.parent_snapshot_name, head.inherited_content) = (None, None);
     cluster.store.set_object(key, Some(head.encode(key)));
-    let result = host.engine.fork_current_content(&parse_name("fork"), &parse_name("disk"), Default::default()).await;
+    let result = host.engine.fork_disk(ForkSpecification::new(&parse_name("fork"), &parse_name("disk"), None)).await;
     assert!(matches!(result, Err(EngineError::AlreadyExists(_))), "result={result:?}");
 }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use futures::FutureExt;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Client, Creation, ForkRequest, WakeRequest};
+use wakedisk_api::{AUTO_HOST, ApiError, Client, Creation, ErrorKind, ForkRequest, WakeRequest};
 use wakedisk_engine::{ContentVersion, DiskName, ForkSpecification};
 
 use super::Routes;
@@ -33,8 +34,10 @@ async fn create_fork(
     JsonBody(request): JsonBody<ForkRequest>,
 ) -> HostResult<Json<Creation>> {
     let fork = parse_request(&principal, parse_name(&disk)?, Some(parse_name(&snapshot)?), &request)?;
-    let creation = fork_on_this_host(&daemon, &fork, request.wake.as_ref()).await?;
-    complete_wake(&daemon, &fork.name, creation, request.wake.as_ref()).await.map(Json)
+    match fork_on_selected_host(&daemon, &fork, &request).boxed().await? {
+        Some(creation) => Ok(Json(creation)),
+        None => fork_and_complete_wake(&daemon, &fork, request.wake.as_ref()).await.map(Json),
+    }
 }
 
 /// Create a disk from the current content of an awake or sleeping disk
@@ -80,6 +83,52 @@ fn parse_request(
         labels: request.labels.clone(),
         inherited_snapshots: Vec::new(),
     })
+}
+
+/// Lets the host that `request.wake` selects create `fork`, so that its last swap also wakes it. Returns `None` if this host
+/// must create it, or find the host on which it is awake.
+async fn fork_on_selected_host(
+    daemon: &Arc<Daemon>,
+    fork: &ForkSpecification,
+    request: &ForkRequest,
+) -> HostResult<Option<Creation>> {
+    let Some(wake @ WakeRequest { on: Some(host_name), .. }) = &request.wake else { return Ok(None) };
+    // A host of release 0.4.0 refuses a fork with `wake`.
+    if *host_name == daemon.name || !daemon.engine.is_format_5_written() {
+        return Ok(None);
+    }
+    let request = &ForkRequest { wake: Some(WakeRequest { on: None, ..wake.clone() }), ..request.clone() };
+    let start_disk = |api_url: String, log_id| {
+        let start = async move {
+            if api_url == daemon.api_url {
+                return fork_and_complete_wake(daemon, fork, request.wake.as_ref()).await;
+            }
+            let (client, snapshot_name) =
+                (daemon.get_forwarding_client(&api_url, log_id)?, fork.snapshot_name.as_ref());
+            let creation = client.fork_disk(fork.parent_name.as_str(), snapshot_name.map(DiskName::as_str), request);
+            creation.await.map_err(HostError::from_listed_host)
+        };
+        start.boxed()
+    };
+    if host_name != AUTO_HOST {
+        let (host, log_id) = daemon.find_named_host(host_name).await?;
+        return start_disk(host.api_url, log_id).await.map(Some);
+    }
+    let parent = async { daemon.run_query(daemon.engine.catalog.locate_disk(&fork.parent_name)).await.ok() };
+    match daemon.start_on_least_loaded_host(parent, &start_disk).await {
+        Err(HostError::HeldElsewhere { .. }) => Ok(None),
+        Err(HostError::Other(ApiError { kind: ErrorKind::HeldElsewhere | ErrorKind::HostUnavailable, .. })) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+async fn fork_and_complete_wake(
+    daemon: &Arc<Daemon>,
+    fork: &ForkSpecification,
+    wake: Option<&WakeRequest>,
+) -> HostResult<Creation> {
+    let creation = fork_on_this_host(daemon, fork, wake).await?;
+    complete_wake(daemon, &fork.name, creation, wake).await
 }
 
 /// Creates `fork`. Its last swap also wakes it, if `wake` selects this host and has no condition.

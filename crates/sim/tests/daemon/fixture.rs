@@ -207,8 +207,13 @@ impl Cluster {
         let index = self.network.0.lock().len() as u64;
         let (name, process, socket) = (format!("host-{index}"), Process::new(index), Arc::<MockSocket>::default());
         let (connection, zone_connections) = (self.store.connect(index), self.zones.connect(index));
-        let mut engine =
-            EngineConfig { api_url: format!("http://{name}"), host_name: name.clone(), ..EngineConfig::default() };
+        // Tests count and intercept PUTs, so each one is sent once.
+        let mut engine = EngineConfig {
+            api_url: format!("http://{name}"),
+            host_name: name.clone(),
+            write_hedge_count: 1,
+            ..EngineConfig::default()
+        };
         configure(&mut engine, &connection);
         let config = DaemonConfig {
             engine,

@@ -83,3 +83,25 @@ async fn wake_of_a_fork_checks_the_content_version() {
         assert_eq!(result.err().map(|error| error.kind), expected_error);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn host_that_placement_selects_creates_the_fork_and_keeps_it_in_a_repetition() {
+    let cluster = Cluster::default();
+    let ([host, holder], _) = start_with_parent(&cluster).await;
+    let (sender, keys) = std::sync::mpsc::channel();
+    host.connection.set_interceptor(move |request| {
+        if request.key.starts_with("heads/fork/") {
+            sender.send(request.key.to_owned()).unwrap();
+        }
+        None
+    });
+    let request = build_request(WakeRequest { on: Some("auto".to_owned()), ..WakeRequest::default() });
+    let creation = host.client.fork_disk("parent", Some("base"), &request).await.unwrap();
+    assert_eq!((creation.already_existed, creation.disk.host.as_deref()), (false, Some("host-1")));
+    assert_eq!(Vec::from_iter(keys.try_iter()), [""; 0]);
+
+    holder.client.sleep_disk("fork").await.unwrap();
+    let attachment = host.client.wake_disk("fork", &WakeRequest::default()).await.unwrap();
+    let repetition = host.client.fork_disk("parent", Some("base"), &request).await.unwrap();
+    assert_eq!((repetition.already_existed, repetition.attachment), (true, Some(attachment)));
+}

@@ -21,7 +21,7 @@ impl IndexWriter {
     /// Adds the entry of `stored`, which has just been created. A reservation only has to await it before its commit.
     pub async fn record_creation(self: &Arc<Self>, requester: Requester, stored: &mut StoredHead) {
         if stored.head.state == DiskState::Creating {
-            stored.entry_write = Some(self.start_write(requester, IndexKind::Live.format_entry_key(&stored.key)));
+            stored.entry_write = Some(self.start_write(requester, IndexKind::Live.format_entry_key(&stored.key), true));
             // GC finds the packs of an abandoned import through its entry.
             if stored.head.reservation.is_none() {
                 self.ensure_live_entry(requester, stored).await;

@@ -7,9 +7,12 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use wakedisk_format::{InterimCheckpoint, ManifestRef};
+use wakedisk_store::Class;
 
 use super::Checkpointer;
+use super::checkpoint::CheckpointExtras;
 use crate::disk::layers::Interim;
+use crate::error::Result;
 
 /// GC frees nothing of a disk between two swaps of its head, so at most this many interim checkpoints, or checkpoint
 /// intervals, lie between them.
@@ -31,6 +34,19 @@ impl Checkpointer {
             .as_ref()
             .is_some_and(|interim| interim.head_deadline.is_none() || interim.count >= MAX_INTERIM_COUNT);
         !is_head_due && !layers.has_staged_changes() && !state.is_spill_queued
+    }
+
+    /// Uploads the generations after the last checkpoint, unless that would need a swap of the head.
+    pub(super) async fn write_urgent_interim(&mut self) -> Result<()> {
+        let has_new_generations = {
+            let state = self.disk.state.lock();
+            state.layers.committed_generation > state.checkpoint_generation
+        };
+        if !has_new_generations || !self.may_skip_head() {
+            return Ok(());
+        }
+        self.write_checkpoint(Class::Control, CheckpointExtras { is_interim: true, ..CheckpointExtras::default() })
+            .await
     }
 
     /// Switches reads to `manifest`, which has the frozen layer, without a swap. Returns false if the head must

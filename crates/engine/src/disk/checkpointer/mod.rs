@@ -59,6 +59,8 @@ pub(super) enum Request {
     Checkpoint,
     /// A checkpoint that is due by age, and that `DeferCheckpoint` may therefore delay.
     DueCheckpoint,
+    /// A checkpoint that a request waits for, and that is interim if it can be.
+    UploadCheckpoint(Reply<()>),
     /// Replies at the next background checkpoint. A `DueCheckpoint` then waits for `PublishRewrites`.
     DeferCheckpoint(Reply<()>),
     PublishRewrites(Vec<PendingRewrite>, Reply<()>),
@@ -164,6 +166,7 @@ impl Checkpointer {
                     self.disk.request_checkpoint();
                 }
             }
+            Request::UploadCheckpoint(reply) => drop(reply.send(self.write_urgent_interim().await)),
             Request::DeferCheckpoint(reply) => self.deferral = Some(reply),
             Request::PublishRewrites(rewrites, reply) => {
                 drop(reply.send(self.write_background_checkpoint(rewrites).await))

@@ -166,7 +166,10 @@ async fn removes_the_entries_of_purged_disks_and_unfinished_creations() {
         host.collect_garbage().await;
     }
     sleep_seconds(120).await;
-    assert_eq!([list_entries(&cluster), cluster.store.list_keys("held/")].concat(), [""; 0]);
+    assert_eq!(list_entries(&cluster), [""; 0]);
+    // The entry that the crashed host wrote for the fork's wake waits for the hourly sweep.
+    sleep_seconds(3600).await;
+    assert_eq!(cluster.store.list_keys("held/"), [""; 0]);
     assert_eq!(cluster.store.list_keys("heads/"), ["heads/purged/00000000", "heads/unfinished/00000000"]);
 }
 

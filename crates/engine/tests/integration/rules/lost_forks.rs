@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_engine::EngineError;
+use wakedisk_engine::{EngineError, ForkSpecification};
 use wakedisk_format::{DiskKey, Pin, decode_object, encode_object};
 
 use super::pins::create_parent;
@@ -120,7 +120,7 @@ async fn does_not_release_a_pin_that_a_disk_may_need() {
         match owner {
             "undeleted" => drop(host.engine.undelete_disk(&name, None, &parse_name("moved")).await.unwrap()),
             "with a fork" => {
-                drop(host.engine.fork_current_content(&parse_name("child"), &name, [].into()).await.unwrap())
+                drop(host.engine.fork_disk(ForkSpecification::new(&parse_name("child"), &name, None)).await.unwrap())
             }
             "damaged" => cluster.store.set_object(FORK_HEAD_KEY, Some("damaged".into())),
             _ => {}

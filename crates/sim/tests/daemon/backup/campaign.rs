@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 use wakedisk_block::{BLOCK_BYTES, BlockDevice, BlockError};
-use wakedisk_engine::{Disk, Engine, WakeMode};
+use wakedisk_engine::{Disk, Engine, ForkSpecification, WakeMode};
 use wakedisk_test_support::{FaultRates, Process};
 
 use super::{Options, Pair, configure_engine, generate_data, parse_name};
@@ -144,7 +144,7 @@ async fn run_campaign(seed: u64) -> usize {
         history.lock().record_content(&vec![0; (BLOCK_COUNT * BLOCK_BYTES).strict_as::<usize>()]);
         let (engine, name) = (&pair.source().daemon.engine, parse_name(name));
         match name.as_str() {
-            "fork" => drop(engine.fork_current_content(&name, &parse_name("first"), Default::default()).await.unwrap()),
+            "fork" => drop(engine.fork_disk(ForkSpecification::new(&name, &parse_name("first"), None)).await.unwrap()),
             _ => drop(engine.create_disk(&name, BLOCK_COUNT * BLOCK_BYTES).await.unwrap()),
         }
     }
