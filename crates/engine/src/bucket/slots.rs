@@ -92,6 +92,14 @@ impl SlotStore {
         }
     }
 
+    /// Returns whether `slot` has a seal. The first of `copy_count` reads decides, unless it finds something else.
+    pub async fn has_seal(&self, log_id: LogId, slot: SlotId, copy_count: usize) -> bool {
+        let key = slot.format_key(log_id);
+        let object = self.store.get_hedged(Class::Control.into(), &key, Some(0..HEADER_READ_SIZE), copy_count).await;
+        object.is_some_and(|object| matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _))))
+            || matches!(self.index_slot(Class::Control, log_id, slot).await, Ok(None))
+    }
+
     /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
     pub async fn list_slots(&self, class: Class, log_id: LogId, lane_count: usize) -> Vec<SlotId> {
         let slots = self.list_slot_sizes(class, log_id).await.into_iter().map(|(id, _)| id);
@@ -157,25 +165,25 @@ impl SlotStore {
     /// Like [`Self::list_lane_sizes`], but confirms that the last slot exists. A listing has no checksum, and a seal after
     /// a slot that never existed would leave a gap that makes the log unrecoverable.
     pub async fn list_lane_for_seal(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<(u64, u64)> {
-        self.list_lane_with_progress(class, log_id, lane, floor, &|| {}).await
+        self.confirm_lane_listing(class, log_id, lane, floor, || self.list_lane_sizes(class, log_id, lane, floor)).await
     }
 
-    /// Like [`Self::list_lane_for_seal`], and calls `record_progress` after each listing.
-    pub async fn list_lane_with_progress(
+    /// Like [`Self::list_lane_for_seal`], with `list_lane` in place of [`Self::list_lane_sizes`].
+    pub async fn confirm_lane_listing<F: Future<Output = Vec<(u64, u64)>>>(
         &self,
         class: Class,
         log_id: LogId,
         lane: usize,
         floor: u64,
-        record_progress: &impl Fn(),
+        list_lane: impl Fn() -> F,
     ) -> Vec<(u64, u64)> {
+        let list_lane = &list_lane;
         let has_slot = |slot| async move {
             let key = keys::format_slot_key(log_id, lane, slot);
             slot >= floor && self.store.get(class.into(), &key, Some(0..1)).await.is_some()
         };
         let list_and_confirm = || async move {
-            let listed = self.list_lane_sizes(class, log_id, lane, floor).await;
-            record_progress();
+            let listed = list_lane().await;
             let Some(&(slot, _)) = listed.last() else { return (listed, true) };
             (listed, has_slot(slot).await)
         };
@@ -193,7 +201,7 @@ impl SlotStore {
     }
 
     /// Like [`Self::list_lane`], with the size of each object.
-    async fn list_lane_sizes(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<(u64, u64)> {
+    pub async fn list_lane_sizes(&self, class: Class, log_id: LogId, lane: usize, floor: u64) -> Vec<(u64, u64)> {
         let below_floor = floor.checked_sub(1).map(|slot| keys::format_slot_key(log_id, lane, slot));
         let prefix = keys::format_lane_prefix(log_id, lane);
         let objects = self.store.list_all(class.into(), &prefix, below_floor.as_deref()).await;

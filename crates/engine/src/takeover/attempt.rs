@@ -1,21 +1,23 @@
 //! Seals a log and replays it, in as many passes as its index needs, and as many attempts as failures of its parts need.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join5, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, join5, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{DiskKey, LogDescriptor, RecoveryOutcome};
+use wakedisk_format::{DiskKey, LogDescriptor, LogId, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::delegate::find_peers;
 use super::index::LogIndex;
 use super::passes::PassSchedule;
+use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
@@ -38,17 +40,40 @@ const ADMISSION_POLL_DELAY: Duration = Duration::from_millis(50);
 /// The delay before an attempt that follows a repeated failure to read from log servers.
 const SERVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The reads that need not wait for the claim, since a swap that succeeds keeps the floors. Each is sent when it is first
+/// polled.
+pub(super) struct EarlyReads {
+    listings: LaneListings,
+    peers: Shared<BoxFuture<'static, Vec<Peer>>>,
+}
+
+impl EarlyReads {
+    pub fn new(recoverer: &Arc<Recoverer>, log_id: LogId, descriptor: &LogDescriptor) -> Self {
+        let (listings, recoverer) = (recoverer.list_lanes(log_id, descriptor), recoverer.clone());
+        // A host that retires its own log has checkpointed its disks.
+        let peers = async move {
+            if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(&recoverer, log_id).await }
+        };
+        Self { listings, peers: peers.boxed().shared() }
+    }
+
+    pub async fn poll_forever(&self) -> Infallible {
+        futures::join!(join_all(self.listings.clone()), self.peers.clone());
+        std::future::pending().await
+    }
+}
+
 /// Seals every lane, and swaps the head of each disk with records to its newest generation with no holder. No head
 /// is swapped while the log's host may have a lease, which ends at the boot time `lease_end` at the latest.
 pub(super) async fn release_disks(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
     descriptor: &LogDescriptor,
-    listings: LaneListings,
+    early_reads: EarlyReads,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let zonal = &ZonalRecovery::new(recoverer, takeover, descriptor);
-    let log = LogRecovery { recoverer, takeover, descriptor, listings, lease_end, zonal };
+    let log = LogRecovery { recoverer, takeover, descriptor, early_reads, lease_end, zonal };
     let (mut schedule, mut damaged_disks, mut released_epochs) = (PassSchedule::new(), Vec::new(), BTreeSet::new());
     loop {
         let pass = log.run_pass(&schedule).await?;
@@ -90,7 +115,7 @@ struct LogRecovery<'a> {
     recoverer: &'a Arc<Recoverer>,
     takeover: &'a Takeover,
     descriptor: &'a LogDescriptor,
-    listings: LaneListings,
+    early_reads: EarlyReads,
     lease_end: Duration,
     zonal: &'a ZonalRecovery<'a>,
 }
@@ -222,11 +247,11 @@ impl<'a> LogRecovery<'a> {
         let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
-        let lanes =
-            self.listings.iter().map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
-        // A host that retires its own log has checkpointed its disks.
-        let peers =
-            async { if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(recoverer, log_id).await } };
+        let lanes = self
+            .early_reads
+            .listings
+            .iter()
+            .map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();
@@ -238,6 +263,7 @@ impl<'a> LogRecovery<'a> {
         };
         let mut early_heads = HeadReads::new();
         let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
+        let peers = self.early_reads.peers.clone();
         let (lanes, quorum, servers, table, peers) = tokio::select! {
             biased;
             never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
@@ -252,7 +278,7 @@ impl<'a> LogRecovery<'a> {
         }
         // `fenced_at` is after the swap to `Sealing`, which ends the renewals by reads of the descriptor. It is `None` if a
         // log store may still accept a commit.
-        let commit_times = lanes.iter().map(|lane| lane.last_commit_at).chain([servers.fenced_at]);
+        let commit_times = lanes.iter().filter_map(|lane| lane.last_commit_at).chain([servers.fenced_at]);
         let last_commit_at = fenced_at.map(|time| commit_times.fold(time, Duration::max));
         let lease_end =
             last_commit_at.map_or(self.lease_end, |time| shorten_lease_wait(descriptor, self.lease_end, time));

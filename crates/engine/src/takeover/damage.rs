@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use wakedisk_format::{DiskKey, DiskName, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
-use super::attempt::release_disks;
+use super::attempt::{EarlyReads, release_disks};
 use super::progress::{Phase, Takeover};
 use super::replay::wait_for_boot_time;
 use super::{Goal, Recoverer, TakeoverRequest};
@@ -49,7 +49,7 @@ pub(super) async fn release_repaired_disks(
     let LogState::Recovered(previous) = &descriptor.state else { return Ok(()) };
     let outcome = tokio::select! {
         biased;
-        outcome = release_disks(recoverer, takeover, descriptor, recoverer.list_lanes(log_id, descriptor), Duration::ZERO) => outcome?,
+        outcome = release_disks(recoverer, takeover, descriptor, EarlyReads::new(recoverer, log_id, descriptor), Duration::ZERO) => outcome?,
         cause = takeover.wait_for_stall() => return Err(cause),
     };
     let still_damaged = BTreeSet::from_iter(outcome.damaged_disks);

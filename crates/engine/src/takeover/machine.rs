@@ -10,21 +10,17 @@
 //! Any number of hosts may run it for one log at once, at any speed. A recoverer that keeps swapping the `Sealing`
 //! descriptor thereby claims the work, but that only saves the others from repeating it.
 
-use std::convert::Infallible;
-use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
 use tokio::time::sleep;
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
+use super::attempt::{EarlyReads, release_disks};
 use super::progress::Takeover;
-use super::seal::LaneListings;
-use super::{Goal, Recoverer, TakeoverRequest, attempt, damage};
+use super::{Goal, Recoverer, TakeoverRequest, damage};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
 use crate::protocol::compute_lease_expiry;
@@ -42,7 +38,7 @@ enum State {
     /// Waits while another host renews its claim.
     Following(StoredDescriptor),
     /// Seals the lanes, and releases each disk with its records.
-    Replaying(StoredDescriptor, LaneListings),
+    Replaying(StoredDescriptor, EarlyReads),
     /// Seals the lanes, and lists every disk as damaged.
     Abandoning(StoredDescriptor),
     /// Swaps the descriptor to `Recovered`.
@@ -87,9 +83,9 @@ pub(super) async fn run_takeover(
                 state => state,
             },
             State::Following(stored) => machine.follow_claim(stored).await?,
-            State::Replaying(stored, listings) => {
+            State::Replaying(stored, early_reads) => {
                 let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
-                let release = attempt::release_disks(recoverer, takeover, &descriptor, listings, lease_end);
+                let release = release_disks(recoverer, takeover, &descriptor, early_reads, lease_end);
                 machine.hold_claim(stored, release).await?
             }
             State::Abandoning(stored) => {
@@ -147,12 +143,11 @@ impl Machine<'_> {
     }
 
     async fn claim_log(&self, stored: StoredDescriptor) -> Result<State> {
-        // A swap that succeeds keeps the floors, so the listings need not wait for it.
-        let listings = self.recoverer.list_lanes(stored.log_id, &stored.descriptor);
+        let early_reads = EarlyReads::new(self.recoverer, stored.log_id, &stored.descriptor);
         let write = tokio::select! {
             biased;
             write = self.swap_claim(&stored, self.describe_claim()) => write?,
-            never = join_all(listings.clone()).then(|_| pending::<Infallible>()) => match never {},
+            never = early_reads.poll_forever() => match never {},
         };
         let written = match write {
             DescriptorWrite::Written(written) => written,
@@ -160,7 +155,7 @@ impl Machine<'_> {
         };
         self.takeover.lease_start.get_or_init(|| stored.observed_at);
         tracing::info!(log = %written.log_id, host = written.descriptor.host_name, "recovering log");
-        Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, listings) })
+        Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, early_reads) })
     }
 
     async fn follow_claim(&self, stored: StoredDescriptor) -> Result<State> {

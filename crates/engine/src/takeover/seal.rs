@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, join_all};
+use futures::future::{BoxFuture, Shared, join_all, select_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use wakedisk_format::{LogDescriptor, LogId};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Direction, Environment};
 
 use super::Recoverer;
 use super::index::LogIndex;
@@ -19,12 +20,20 @@ use crate::error::{EngineError, Result};
 pub(super) const HEADER_READS_PER_LANE: usize = 64;
 /// In any format.
 pub(super) const MAX_SEAL_SIZE: u64 = 256;
+/// A step waits for the slowest of 32 lanes. On the `standard` store that takes 195 ms with one request for each, 125 ms
+/// with 4, and 65 ms with 12. A LIST costs as much as 12 GETs.
+const LISTING_COPY_COUNT: usize = 4;
+const SEAL_CHECK_COPY_COUNT: usize = 12;
+/// The slower copies of a request continue for this long, because cancelling one closes its connection.
+const SLOWER_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a listing showed of a lane of the main bucket.
 #[derive(Clone, Copy)]
 pub(super) struct LaneListing {
     lane: usize,
     floor: u64,
+    /// The descriptor's end of the lane.
+    end: u64,
     /// With its size.
     last_slot: Option<(u64, u64)>,
     /// A boot time after the listing.
@@ -37,8 +46,8 @@ pub(super) type LaneListings = Vec<Shared<BoxFuture<'static, LaneListing>>>;
 pub(super) struct SealedLane {
     /// Of the lane's first seal.
     pub slot: u64,
-    /// A boot time at which every commit below the seal was stored.
-    pub last_commit_at: Duration,
+    /// A boot time at which every commit below the seal was stored. `None` if the descriptor lists them all.
+    pub last_commit_at: Option<Duration>,
 }
 
 /// Rule `CheckMainEnds`. Fails if `ends` show that one of `lanes` had got a commit in the slot of its seal.
@@ -48,18 +57,48 @@ pub(super) fn check_ends(log_id: LogId, lanes: &[SealedLane], ends: &[u64]) -> R
     lost.map_or(Ok(()), |id| Err(EngineError::from_missing_object(&id.format_key(log_id))))
 }
 
+/// Returns the first result of `copy_count` calls of `start_request`.
+async fn race_copies<F: Future<Output: Send> + Send + 'static>(
+    environment: &(dyn Environment + 'static),
+    copy_count: usize,
+    start_request: impl Fn() -> F,
+) -> F::Output {
+    let (output, _, slower_copies) = select_all((0..copy_count).map(|_| start_request().boxed())).await;
+    if !slower_copies.is_empty() {
+        environment.spawn(timeout(SLOWER_COPY_TIMEOUT, join_all(slower_copies)).map(drop));
+    }
+    output
+}
+
 impl Recoverer {
     pub(super) fn list_lanes(&self, log_id: LogId, descriptor: &LogDescriptor) -> LaneListings {
+        let copy_count = self.choose_copy_count(LISTING_COPY_COUNT);
         let list_lane = |(lane, Range { start: floor, end })| {
             let (slots, environment) = (self.slots.clone(), self.environment.clone());
             async move {
-                let last_slot = slots.list_lane_for_seal(Class::Control, log_id, lane, floor).await.pop();
+                let listed_at = &Mutex::new(Duration::ZERO);
+                let start_listing = || {
+                    let slots = slots.clone();
+                    async move { slots.list_lane_sizes(Class::Control, log_id, lane, floor).await }
+                };
+                let list = || {
+                    race_copies(&*environment, copy_count, start_listing)
+                        .inspect(|_| *listed_at.lock() = environment.get_boot_time())
+                };
+                let last_slot = slots.confirm_lane_listing(Class::Control, log_id, lane, floor, list).await.pop();
                 // Rule `CheckMainEnds`: a published slot is read even if it is not listed, and no seal takes its place.
                 let last_slot = last_slot.max((end > floor).then(|| (end - 1, u64::MAX)));
-                LaneListing { lane, floor, last_slot, listed_at: environment.get_boot_time() }
+                LaneListing { lane, floor, end, last_slot, listed_at: *listed_at.lock() }
             }
         };
         descriptor.iter_main_lanes().map(|lane| list_lane(lane).boxed().shared()).collect()
+    }
+
+    /// Returns at most `max_count`. The wakes that wait for a takeover use up the host's budget for hedging, so the few
+    /// requests that they all depend on are outside it.
+    fn choose_copy_count(&self, max_count: usize) -> usize {
+        let is_throttled = self.slots.get_store().get_throttle_factor(Direction::Read) > 1.0;
+        if is_throttled { 1 } else { max_count.min(self.config.read_hedge_count).max(1) }
     }
 
     /// Reads a header for `index`. A log has thousands of slots, which are too many for one thread.
@@ -79,7 +118,7 @@ impl Recoverer {
     pub(super) async fn seal_lane(
         &self,
         log_id: LogId,
-        LaneListing { lane, floor, last_slot, listed_at }: LaneListing,
+        LaneListing { lane, floor, end, last_slot, listed_at }: LaneListing,
         index: &Mutex<LogIndex>,
     ) -> Result<SealedLane> {
         let (listed_end, last_commit_at) = (last_slot.map_or(floor, |(slot, _)| slot + 1), &Mutex::new(listed_at));
@@ -96,13 +135,14 @@ impl Recoverer {
             Ok(Some(false))
         };
         let slot = seal_and_read_lane(&self.slots, log_id, lane, floor..floor, last_slot, read_slot).await?;
-        Ok(SealedLane { slot, last_commit_at: *last_commit_at.lock() })
+        Ok(SealedLane { slot, last_commit_at: (slot > end).then(|| *last_commit_at.lock()) })
     }
 
     /// Returns whether each lane of the main bucket has a seal in its slot of `seals`.
     pub(super) async fn has_seals(&self, log_id: LogId, seals: &[u64]) -> bool {
-        let read_slot = |(lane, &slot)| self.slots.index_slot(Class::Control, log_id, SlotId { lane, slot });
-        join_all(seals.iter().enumerate().map(read_slot)).await.iter().all(|content| matches!(content, Ok(None)))
+        let copy_count = self.choose_copy_count(SEAL_CHECK_COPY_COUNT);
+        let has_seal = |(lane, &slot)| self.slots.has_seal(log_id, SlotId { lane, slot }, copy_count);
+        !join_all(seals.iter().enumerate().map(has_seal)).await.contains(&false)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use az::StrictAs;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use wakedisk_format::{GroupLane, LaneGroup, LogId};
 use wakedisk_store::Class;
@@ -97,8 +97,10 @@ impl StoreView {
         let read_lane = async |group_lane: GroupLane| {
             let is_own = member.as_ref().is_ok_and(|member| group_lane.is_stored_in(*member));
             let GroupLane { number: lane, slots: known_slots, .. } = group_lane;
-            let listing =
-                slots.list_lane_with_progress(Class::Control, log_id, lane, known_slots.start, &record_progress);
+            let list_lane = || {
+                slots.list_lane_sizes(Class::Control, log_id, lane, known_slots.start).inspect(|_| record_progress())
+            };
+            let listing = slots.confirm_lane_listing(Class::Control, log_id, lane, known_slots.start, list_lane);
             let listed = listing.await;
             record_progress();
             if is_own {
