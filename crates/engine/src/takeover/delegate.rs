@@ -22,7 +22,7 @@ use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_
 use super::servers::connect_groups;
 use super::source::LogSources;
 use super::uploads::PackUploads;
-use crate::bucket::{ReadUnit, SlotId, compute_read_size};
+use crate::bucket::{ReadUnit, RecordLocation, SlotId, compute_read_size};
 use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
@@ -72,7 +72,7 @@ pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterato
 /// Returns the sequences of `records` in the order in which they are divided into shares, as parts with their weights.
 ///
 /// Slots of similar age share a host, so that blocks which were written together stay together. The records on log servers
-/// are divided by disk instead, which costs no further reads, and takes one PUT for each disk.
+/// are divided by disk instead, which takes fewer PUTs, since a server reads any ranges in one request.
 fn list_share_parts<'a>(
     records: &[&'a LoggedRecord],
     get_age: impl Fn(SlotId) -> u64,
@@ -96,6 +96,15 @@ fn list_share_parts<'a>(
         (records, weight)
     });
     slot_parts.chain(disk_parts).collect()
+}
+
+/// Orders the sequences that start on log servers by age, so that each batch of a large share is a dense range of their
+/// journals.
+fn sort_server_sequences(records: &mut Vec<LoggedRecord>) {
+    let mut sequences = split_into_sequences(std::mem::take(records), |record| record.dependency_count);
+    let get_position = |location: RecordLocation| location.is_on_servers().then_some((location.source, location.slot));
+    sequences.sort_by_key(|sequence| get_position(sequence[0].location));
+    records.extend(sequences.into_iter().flatten());
 }
 
 /// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk. `get_age`
@@ -123,6 +132,7 @@ pub(super) async fn repack_records(
         shares.last_mut().expect("a share was pushed").records.extend(sequences.into_iter().cloned());
     }
     shares.retain(|share| !share.records.is_empty());
+    shares.iter_mut().for_each(|share| sort_server_sequences(&mut share.records));
 
     let repack_share = async |(index, share): (usize, &RepackShare)| {
         let repack_locally = || async { share.repack(repacker).await.into_iter().flatten().flatten().collect() };

@@ -34,9 +34,6 @@ use crate::util::reread::read_until_confirmed;
 const RESULT_SIZE_PER_RECORD: u64 = 256;
 /// Beyond that, the disks of one share may together use `memory_limit` divided by this.
 const SPARE_RESULT_DIVISOR: u64 = 256;
-/// Log servers read any set of records at the same cost, so a batch of theirs ends at the first disk after this many bytes.
-/// It is then decoded while the next ones are read.
-const SERVER_BATCH_SIZE: u64 = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoggedRecord {
@@ -57,7 +54,7 @@ impl LoggedRecord {
 /// must be applied together with all later ones of its share.
 pub(super) type RepackedRecords = Vec<(RecordId, ChangeSet)>;
 
-/// Some whole [sequences](split_into_sequences) of one log, in the order of their slots' ages.
+/// Some whole [sequences](split_into_sequences) of one log, oldest first.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RepackShare {
     pub log_id: LogId,
@@ -146,13 +143,9 @@ impl<'a> Repacker<'a> {
     fn split_into_batches(self, records: impl IntoIterator<Item = &'a LoggedRecord>) -> Vec<Vec<&'a LoggedRecord>> {
         let (mut batches, mut spans) = (Vec::<Vec<_>>::new(), SlotSpans::default());
         for sequence in split_into_sequences(records, |record| record.dependency_count) {
-            let is_next_disk =
-                |batch: &[&LoggedRecord]| batch.last().is_some_and(|last| last.id.disk_id != sequence[0].id.disk_id);
-            let is_large_enough = spans.spans.is_empty() && spans.byte_count >= SERVER_BATCH_SIZE;
             spans.add_records(&sequence);
-            let is_fitting = spans.byte_count <= self.recoverer.memory.get_pool_size() / 2;
             match batches.last_mut() {
-                Some(batch) if is_fitting && !(is_large_enough && is_next_disk(batch)) => batch.extend(sequence),
+                Some(batch) if spans.byte_count <= self.recoverer.memory.get_pool_size() / 2 => batch.extend(sequence),
                 _ => {
                     spans = SlotSpans::default();
                     spans.add_records(&sequence);
@@ -181,6 +174,7 @@ impl<'a> Repacker<'a> {
         let attach_bytes = |(record, bytes)| EncodedRecord { record, bytes, _batch_reservation: reservation.clone() };
         let mut records: Vec<_> = slots.into_values().flatten().zip(encoded).map(attach_bytes).collect();
         records.sort_unstable_by_key(|encoded| encoded.record.id);
+        tracing::debug!(log = %self.sources.log_id, record_count = records.len(), "read a batch of records");
         records
     }
 

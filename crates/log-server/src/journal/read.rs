@@ -13,8 +13,8 @@ use crate::{BLOCK_SIZE, Storage};
 
 /// Bounds the time for which one I/O occupies the device.
 const MAX_IO_SIZE: usize = 512 << 10;
-/// Reading over a gap of this size costs about as much as a further I/O.
-const MAX_GAP_SIZE: u64 = 64 << 10;
+/// Reading over a gap of this size costs a busy drive about as much as a further I/O.
+const MAX_GAP_SIZE: u64 = 16 << 10;
 
 /// The part of a requested range that is in one fragment.
 struct Piece {

@@ -164,8 +164,11 @@ impl LogSource for GroupReader {
     }
 
     async fn read_records(&self, _: Requester, locations: &[RecordLocation]) -> Result<Vec<Bytes>> {
+        // A server merges the reads of neighbouring batches.
+        let mut order = Vec::from_iter(0..locations.len());
+        order.sort_by_key(|index| locations[*index].slot);
         let (mut requests, mut request_size) = (Vec::<Vec<BatchRange>>::new(), u64::MAX);
-        for &RecordLocation { slot, offset, length, .. } in locations {
+        for RecordLocation { slot, offset, length, .. } in order.iter().map(|index| locations[*index]) {
             if request_size >= REQUEST_SIZE {
                 requests.push(Vec::new());
                 request_size = 0;
@@ -174,6 +177,9 @@ impl LogSource for GroupReader {
             let range = BatchRange { batch_number: slot.slot, offset: offset.saturating_as(), length };
             requests.last_mut().expect("a request was pushed").push(range);
         }
-        Ok(join_all(requests.into_iter().map(|ranges| self.read_ranges(ranges))).await.concat())
+        let results = join_all(requests.into_iter().map(|ranges| self.read_ranges(ranges))).await;
+        let mut records = vec![Bytes::new(); locations.len()];
+        order.into_iter().zip(results.into_iter().flatten()).for_each(|(index, bytes)| records[index] = bytes);
+        Ok(records)
     }
 }
