@@ -56,7 +56,7 @@ impl Recoverer {
             self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
-        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id);
+        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id) || self.is_verified_sender(log_id);
         if is_own_bucket {
             self.delete_listed_streams(log_id, &descriptor).await;
         }

@@ -86,6 +86,11 @@ impl Recoverer {
         Ok(())
     }
 
+    /// Returns whether the host of `log_id` has found one of this process's logs in its bucket, which is therefore this one.
+    pub(super) fn is_verified_sender(&self, log_id: LogId) -> bool {
+        self.recoveries.known_hosts.verified_bindings.lock().iter().any(|(sender_log_id, _)| *sender_log_id == log_id)
+    }
+
     /// The host of `log_id`, which no probe reaches from its own successor, counts as alive until the result is dropped.
     pub fn register_predecessor(&self, log_id: LogId) -> Arc<LogId> {
         let registration = Arc::new(log_id);

@@ -35,6 +35,6 @@ pub enum Rule {
     TruncateOnlyPublishedFloors,
     /// Until its log is `Recovered`, a stream is deleted only if no later descriptor can list its group.
     DeleteOnlyDroppedGroups,
-    /// The streams of a `Recovered` log are deleted at once only by a host with the log's `bucket_id`.
+    /// The streams of a `Recovered` log are deleted at once only by a host of the log's own bucket.
     DeleteOnlyInOwnBucket,
 }

@@ -1,8 +1,8 @@
 //! Deletes the streams that no takeover can need.
 //!
 //! A copy of the main bucket names the streams of the original, and its hosts can recover a log that the original still
-//! needs. Rule `DeleteOnlyInOwnBucket`: only a host with the `bucket_id` of the log's host deletes them before
-//! `gc.log_retention` has passed.
+//! needs. Rule `DeleteOnlyInOwnBucket`: before `gc.log_retention` has passed, only a host that is known to have
+//! the bucket of the log's host deletes them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use wakedisk_engine::EngineConfig;
 use wakedisk_log_protocol::{Request, StreamId};
 use wakedisk_test_support::LogFault;
 
-use super::{set_fault, start_scenario};
+use super::{set_fault, start_configured_scenario, start_scenario};
 use crate::fixture::{Cluster, Host, sleep_seconds};
 use crate::rules::script::*;
 use crate::rules::server_commits::list_streams;
@@ -99,5 +99,17 @@ async fn keeps_the_streams_of_a_log_that_holds_a_disk_or_has_no_descriptor() {
     store.set_object("heads/disk/00000000", head);
     scenario.image.assert_equal(&*start_forced_wake(&sweeper, "disk").await).await;
     sleep_seconds(5).await;
+    assert_eq!(list_group_numbers(&scenario), [[0; 0]; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_with_another_endpoint_frees_a_log_whose_host_has_probed_it() {
+    let mut scenario = start_configured_scenario(|config| config.failure_timeout = Duration::from_secs(10)).await;
+    let recoverer = start_sweeping_host(&scenario.cluster, 1).await;
+    sleep_seconds(10).await;
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    start_forced_wake(&recoverer, "disk").await;
+    sleep_seconds(1).await;
     assert_eq!(list_group_numbers(&scenario), [[0; 0]; 3]);
 }
