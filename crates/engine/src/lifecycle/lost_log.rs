@@ -1,6 +1,6 @@
 //! Disks that wait for their holder's log: the state of its takeover, and accepting the last checkpoint if it is lost.
 
-use wakedisk_format::{Claim, DiskName, LogDescriptor, LogState};
+use wakedisk_format::{Claim, DiskName, Head, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -59,7 +59,7 @@ impl DiskManager {
     }
 
     /// Tries to recover the disk, and returns no loss if that succeeds. Otherwise discards the flushes since its
-    /// checkpoint if `is_loss_accepted`, which releases it.
+    /// checkpoint, except those that log servers still supply, if `is_loss_accepted`, which releases it.
     pub async fn accept_checkpoint(
         &self,
         name: &DiskName,
@@ -109,7 +109,7 @@ impl DiskManager {
                 continue;
             }
             // Without a readable table, the head's own checkpoint is the newest.
-            let mut head = match self.recoverer.slots.read_table(Class::Control, log_id, &descriptor).await {
+            let head = match self.recoverer.slots.read_table(Class::Control, log_id, &descriptor).await {
                 Err(EngineError::Damaged(_)) => stored.head.clone(),
                 table => table?.advance_head(&stored.head),
             };
@@ -131,11 +131,15 @@ impl DiskManager {
             if is_recovered? || is_retried && self.heads.read_live_head(requester, name).await?.etag != stored.etag {
                 continue;
             }
-            let known_flush_count = newest_generation - head.generation;
-            let mut loss = FlushLoss { cause, known_flush_count, other_disks: Vec::new() };
+            let count_lost_flushes = |head: &Head| newest_generation.saturating_sub(head.generation);
             if !is_loss_accepted {
-                let mut checkpoint = stored;
-                checkpoint.head = head;
+                let mut checkpoint = stored.clone();
+                checkpoint.head = self.recoverer.salvage_disk(log_id, &descriptor, &stored).await.unwrap_or(head);
+                let loss = FlushLoss {
+                    cause,
+                    known_flush_count: count_lost_flushes(&checkpoint.head),
+                    other_disks: Vec::new(),
+                };
                 return Ok((DiskInfo::from(&checkpoint), Some(loss)));
             }
             let takeover = self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon));
@@ -150,6 +154,8 @@ impl DiskManager {
             } else if !recovered.is_abandoned && !recovered.is_head_outdated(&stored.head) {
                 continue;
             }
+            let mut head = self.recoverer.salvage_disk(log_id, &recovered, &stored).await.unwrap_or(head);
+            let mut loss = FlushLoss { cause, known_flush_count: count_lost_flushes(&head), other_disks: Vec::new() };
             clear_recovered_holder(&mut head);
             end_attachment(&mut head);
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {

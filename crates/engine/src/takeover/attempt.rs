@@ -230,6 +230,7 @@ impl<'a> LogRecovery<'a> {
         let (recoverer, log_id) = (self.recoverer, self.takeover.log_id);
         wait_for_boot_time(recoverer, lease_end).await;
         if recoverer.logs.contains(log_id) || recoverer.has_seals(log_id, &seals).await {
+            tracing::debug!(log = %log_id, "the lease has ended");
             verified.cancel();
             std::future::pending().await
         }
@@ -242,8 +243,7 @@ impl<'a> LogRecovery<'a> {
         wait: Wait,
     ) -> Result<Option<(Quorum<'a>, FencedGroups, SealedLog)>> {
         let &Self { recoverer, takeover, descriptor, zonal, .. } = self;
-        let awaited_disks = takeover.list_awaited_disks().into_iter().collect();
-        let selection = Arc::new(DiskSelection::new(recoverer, schedule.list_excluded_disks(), awaited_disks).into());
+        let selection = Arc::new(DiskSelection::new(recoverer, takeover, schedule.list_excluded_disks()).into());
         let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));

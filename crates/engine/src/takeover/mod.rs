@@ -23,6 +23,7 @@ mod release;
 mod repack;
 mod replay;
 mod retention;
+mod salvage;
 mod seal;
 mod selection;
 mod servers;

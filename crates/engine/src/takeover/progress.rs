@@ -36,6 +36,8 @@ pub(crate) struct Takeover {
     /// A boot time that is later than the sending of the log's last successful heartbeat. This host's concurrent
     /// takeovers of the log share it.
     pub(super) lease_start: Arc<OnceLock<Duration>>,
+    /// If it is given, only this disk is replayed, no proof is awaited from log servers, and no head is swapped.
+    pub(super) salvaged_disk: Option<DiskKey>,
     phase: Mutex<Phase>,
     /// The furthest phase of any attempt, and the time of the last progress.
     progress: Mutex<(Phase, Instant)>,
@@ -53,6 +55,7 @@ impl Takeover {
             log_id,
             goal,
             lease_start,
+            salvaged_disk: None,
             is_required: AtomicBool::new(false),
             has_large_index: AtomicBool::new(false),
             phase: Mutex::new(Phase::Sealing),

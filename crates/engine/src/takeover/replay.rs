@@ -297,9 +297,14 @@ impl Replay<'_> {
                     continue;
                 }
             };
+            if self.takeover.salvaged_disk.is_some() {
+                stored.head = Head { generation, manifest, ..head };
+                break;
+            }
             let is_evicted = self.descriptor.is_evicted(head.attachment_id);
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
             recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);
+            tracing::trace!(log = %self.log_id, disk = %stored.key.name, "stored the run");
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }

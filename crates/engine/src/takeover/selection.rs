@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use wakedisk_format::DiskKey;
 
 use super::Recoverer;
+use super::progress::Takeover;
 
 /// An index may always have the pool size divided by this.
 const MIN_LIMIT_DIVISOR: u64 = 64;
@@ -24,6 +25,8 @@ pub(super) struct DiskSelection {
     sizes: BTreeMap<DiskKey, u64>,
     /// The disks of earlier passes, and those that are deferred to later ones.
     excluded_disks: BTreeSet<DiskKey>,
+    /// If it is given, all other disks are excluded.
+    only_disk: Option<DiskKey>,
     deferred_count: usize,
     /// The selected disks that have only an outline, and are not in `sizes`.
     outlined_disks: BTreeSet<DiskKey>,
@@ -32,7 +35,7 @@ pub(super) struct DiskSelection {
 }
 
 impl DiskSelection {
-    pub fn new(recoverer: &Recoverer, excluded_disks: BTreeSet<DiskKey>, awaited_disks: BTreeSet<DiskKey>) -> Self {
+    pub fn new(recoverer: &Recoverer, takeover: &Takeover, excluded_disks: BTreeSet<DiskKey>) -> Self {
         Self {
             pool_size: recoverer.memory.get_pool_size(),
             total_bytes: recoverer.recoveries.index_bytes.clone(),
@@ -41,7 +44,8 @@ impl DiskSelection {
             excluded_disks,
             deferred_count: 0,
             outlined_disks: BTreeSet::new(),
-            awaited_disks,
+            only_disk: takeover.salvaged_disk.clone(),
+            awaited_disks: takeover.list_awaited_disks().into_iter().collect(),
         }
     }
 
@@ -53,7 +57,7 @@ impl DiskSelection {
     }
 
     pub fn is_excluded(&self, key: &DiskKey) -> bool {
-        self.excluded_disks.contains(key)
+        self.excluded_disks.contains(key) || self.only_disk.as_ref().is_some_and(|only_key| only_key != key)
     }
 
     pub fn is_outlined(&self, key: &DiskKey) -> bool {

@@ -32,7 +32,7 @@ impl Action for AcceptCheckpointArgs {
         };
         format!(
             "the log of {name} cannot be recovered: {cause}\n\
-             its checkpoint at generation {generation} lacks {known_flush_count} known flushes, and any later ones that \
+             what remains of it, generation {generation}, lacks {known_flush_count} known flushes, and any later ones that \
              left no trace\n{result}"
         )
     }

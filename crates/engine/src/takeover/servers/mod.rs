@@ -95,6 +95,9 @@ async fn fence_group(
             return view;
         }
         if view.has_all_answers() || started_at.elapsed() >= SILENCE_TIMEOUT {
+            if takeover.salvaged_disk.is_some() {
+                return view;
+            }
             let (number, gap) = (group.number, view.describe_gap());
             let cause =
                 format!("the servers of group {number} of log {log_id} cannot show that they have every flush: {gap}");
@@ -134,6 +137,7 @@ impl FencedGroups {
             GroupReader::new(&recoverer.log_servers, stream, group, Some(view))
         };
         let readers = join_all(descriptor.server_groups.iter().map(fence)).await;
+        tracing::debug!(log = %takeover.log_id, "fenced the log servers");
         let _reservation =
             recoverer.memory.charge(readers.iter().map(|reader| reader.get_view().get_memory_size()).sum());
         Self { readers, fenced_at: recoverer.environment.get_boot_time(), _reservation }

@@ -9,7 +9,7 @@ use wakedisk_log_protocol::Request;
 use wakedisk_test_support::{LogFault, TestLogServer};
 
 use super::{flush_to_two_servers, set_fault, start_scenario, start_stalled_wake};
-use crate::fixture::{parse_name, sleep_seconds};
+use crate::fixture::{Image, parse_name, sleep_seconds};
 use crate::rules::script::*;
 use crate::rules::server_commits::list_streams;
 
@@ -204,18 +204,26 @@ async fn abandonment_outwaits_a_holder_whose_servers_it_cannot_reach() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn disk_continues_from_its_checkpoint_on_request_after_two_servers_are_lost() {
-    let mut scenario = start_scenario().await;
-    let checkpoint = scenario.image.clone();
-    for block in 0..3 {
-        scenario.write_and_flush([block]).await;
-    }
+async fn discard_keeps_the_unbroken_chain_that_the_last_server_has() {
+    let (mut scenario, name) = (start_scenario().await, parse_name("disk"));
+    scenario.write_and_flush([0]).await;
+    let expected = scenario.image.clone();
+    flush_to_two_servers(&mut scenario, [0]).await;
+    scenario.holder.server_connections.0[2].clear_interceptor();
+    scenario.write_and_flush([0, 1]).await;
+    Image::default().write_blocks(&scenario.other_disk, [0]).await;
+    assert!(try_flush(&scenario.other_disk).await);
     scenario.holder.process.crash();
-    (0..2).for_each(|index| scenario.get_server(index).wipe());
+    scenario.get_server(0).wipe();
+    scenario.get_server(1).kill();
     drop(start_forced_wake(&scenario.peer, "other"));
     sleep_seconds(10).await;
-    let loss = scenario.peer.engine.accept_checkpoint(&parse_name("disk"), true).await.unwrap().1.unwrap();
-    assert_eq!((loss.known_flush_count, loss.other_disks), (3, vec![parse_name("other")]));
-    let disk = scenario.peer.wake_disk("disk").await;
-    assert_eq!(disk.read(0, BLOCK_SIZE).await.unwrap(), checkpoint.get_block(0));
+    let heads = || ["disk", "other"].map(|name| scenario.cluster.store.get_object(&format!("heads/{name}/00000000")));
+    let original_heads = heads();
+    let (disk, loss) = scenario.peer.engine.accept_checkpoint(&name, false).await.unwrap();
+    assert_eq!((disk.generation, loss.unwrap().known_flush_count, heads()), (1, 2, original_heads.clone()));
+    let loss = scenario.peer.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap();
+    assert_eq!((loss.known_flush_count, loss.other_disks), (2, vec![parse_name("other")]));
+    assert_eq!(heads()[1], original_heads[1]);
+    expected.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
 }

@@ -1,0 +1,38 @@
+//! Replays one disk's records from whichever log servers answer, for an operator who has given up on the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use wakedisk_format::{Head, LogDescriptor, LogId};
+
+use super::attempt::{EarlyReads, release_disks};
+use super::progress::Takeover;
+use super::{Goal, Recoverer};
+use crate::bucket::StoredHead;
+
+impl Recoverer {
+    /// Returns the head of `stored` at the end of the unbroken chain that the servers still have, without publishing it. It
+    /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the chain cannot be replayed.
+    pub async fn salvage_disk(
+        self: &Arc<Self>,
+        log_id: LogId,
+        descriptor: &LogDescriptor,
+        stored: &StoredHead,
+    ) -> Option<Head> {
+        if descriptor.server_groups.is_empty() {
+            return None;
+        }
+        let mut takeover = Takeover::new(log_id, Goal::Repair, Arc::default());
+        takeover.salvaged_disk = Some(stored.key.clone());
+        let replay =
+            release_disks(self, &takeover, descriptor, EarlyReads::new(self, log_id, descriptor), Duration::ZERO);
+        tokio::select! {
+            biased;
+            _ = replay.boxed() => {}
+            _ = takeover.wait_for_stall() => {}
+        }
+        let salvaged = takeover.wait_for_release(&stored.key).now_or_never()?;
+        (salvaged.etag == stored.etag).then_some(salvaged.head)
+    }
+}
