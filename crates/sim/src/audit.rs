@@ -7,7 +7,7 @@ use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Disk, Engine, EngineConfig, EngineError, GcConfig, Peers, WakeMode};
 
-use crate::faults::connect_damaged_copy;
+use crate::faults::{CopyDamage, connect_damaged_copy, connect_server_copy};
 use crate::guest::read_stamps;
 use crate::layout::Image;
 use crate::oracle::Time;
@@ -16,6 +16,8 @@ use crate::world::{DiskRecord, World};
 use crate::{MemoryStore, Process, Random};
 
 pub const PROBABILITY_PER_FLUSH: f64 = 0.02;
+/// Ends an audit whose log servers have more damage than a takeover survives.
+const MAX_TAKEOVER_WAIT: Duration = Duration::from_secs(20);
 
 /// Hosts that never answer.
 pub struct UnreachablePeers;
@@ -26,6 +28,7 @@ impl Peers for UnreachablePeers {}
 pub fn inspect_store<T, I, F>(
     world: &World,
     store: MemoryStore,
+    server_damage: CopyDamage,
     inspect: I,
 ) -> impl Future<Output = T> + Send + use<T, I, F>
 where
@@ -39,7 +42,7 @@ where
     let zone_connections = connect_damaged_copy(world, &store);
     let dependencies = Dependencies {
         log_store_connector: Some(zone_connections.create_connector()),
-        log_server_connector: None,
+        log_server_connector: connect_server_copy(world, &process, server_damage).map(|copy| copy.create_connector()),
         backend: connection,
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(process.clone()),
@@ -109,8 +112,20 @@ pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
     let is_damaged = world.random.draw_bool(0.25) && damage_object(&world.random, &store);
     world.recorder.record_event("oracle.audit", (&record.name, now, is_damaged));
     let (task_world, record) = (world.clone(), record.clone());
-    world.tasks.spawn(inspect_store(world, store, async move |engine| {
-        let Err(error) = audit_disk(&task_world, &engine, &record, now).await else { return };
+    let may_wait = world.log_servers.is_some() && world.random.draw_bool(0.3);
+    let server_damage = if may_wait { CopyDamage::Excessive } else { CopyDamage::Survivable };
+    world.tasks.spawn(inspect_store(world, store, server_damage, async move |engine| {
+        let error = tokio::select! {
+            biased;
+            result = audit_disk(&task_world, &engine, &record, now) => result.err(),
+            () = async { tokio::time::sleep(MAX_TAKEOVER_WAIT).await }, if may_wait => {
+                Some(EngineError::LogUnavailable("the takeover has not ended".into()).into())
+            }
+        };
+        let Some(error) = error else { return };
+        if may_wait && matches!(error.downcast_ref(), Some(EngineError::LogUnavailable(_))) {
+            return task_world.recorder.record_event("oracle.takeover_waited", &record.name);
+        }
         let is_damage_reported = matches!(error.downcast_ref(), Some(EngineError::Damaged(_)))
             || matches!(error.downcast_ref(), Some(BlockError::Io(_)));
         if is_damaged && is_damage_reported {

@@ -1,5 +1,6 @@
 //! Faults of hosts, networks and caches. Each ends after a random time, or when faults stop.
 
+mod log_servers;
 mod sweeps;
 mod zones;
 
@@ -12,6 +13,10 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wakedisk_store::StoreError;
 
+pub use self::log_servers::{
+    CopyDamage, ServerFleet, connect_log_servers, connect_server_copy, inject_server_faults, match_server_problems,
+    wait_for_stream_cleanup,
+};
 pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, match_zone_problems};
 use crate::MAX_DELAY_MILLISECONDS;
 use crate::host::Host;
@@ -167,6 +172,16 @@ pub async fn isolate_host(world: &World, host: &Host) {
     }
 }
 
+/// Starts a new process after `downtime`, unless a restart or another crash has already taken that on.
+async fn crash_host(world: &Arc<World>, host: &Host, downtime: Duration) {
+    let needs_restart = host.is_running();
+    host.process.crash();
+    if needs_restart {
+        world.wait_during_faults(downtime).await;
+        Host::start(world, &host.name).await;
+    }
+}
+
 pub async fn inject_fault(world: Arc<World>) {
     let random = &world.random;
     let Some(host) = world.choose_host() else { return };
@@ -181,13 +196,8 @@ pub async fn inject_fault(world: Arc<World>) {
         }
         FaultKind::Crash => {
             pause_host(&world, &host).await;
-            let needs_restart = host.is_running();
             record("fault.crash");
-            host.process.crash();
-            if needs_restart {
-                world.wait_during_faults(duration / 4).await;
-                Host::start(&world, &host.name).await;
-            }
+            crash_host(&world, &host, duration / 4).await;
         }
         FaultKind::Partition => {
             record("fault.partition");

@@ -8,8 +8,9 @@ use anyhow::{Context, ensure};
 use wakedisk_engine::{Engine, EngineError, WakeMode};
 use wakedisk_format::{DiskId, Head, keys};
 
+use crate::faults::{CopyDamage, match_server_problems};
 use crate::fixed_point::collect_to_fixed_point;
-use crate::lifecycle::{check_disks, read_snapshot};
+use crate::lifecycle::{check_disks_except, read_snapshot};
 use crate::oracle::Operation;
 use crate::world::World;
 use crate::{MemoryStore, audit};
@@ -25,7 +26,7 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
     check_stored_bytes(engine, store).await?;
     undelete_disks(world, engine).await?;
     collect_to_fixed_point(engine, store).await?;
-    let pack_count = check_disks(engine).await?.unreferenced_pack_count;
+    let pack_count = check_disks_except(engine, match_server_problems(world)).await?.unreferenced_pack_count;
     ensure!(pack_count == 0, "{pack_count} unreferenced packs remain");
     for record in world.get_disks() {
         let now = record.oracle.lock().advance_time();
@@ -57,7 +58,7 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         ensure!(matches!(engine.get_disk_info(&name).await, Err(EngineError::NotFound(_))), "{name} was not deleted");
         if world.random.draw_bool(0.3) {
             collect_to_fixed_point(engine, store).await?;
-            check_disks(engine).await?;
+            check_disks_except(engine, match_server_problems(world)).await?;
         }
     }
     collect_to_fixed_point(engine, store).await?;
@@ -116,7 +117,7 @@ async fn undelete_disks(world: &World, engine: &Engine) -> anyhow::Result<()> {
 
 pub async fn run_final_check(world: &Arc<World>) {
     let (task_world, store) = (world.clone(), world.store.copy());
-    let check = audit::inspect_store(world, store.clone(), async move |engine| {
+    let check = audit::inspect_store(world, store.clone(), CopyDamage::None, async move |engine| {
         check_collection(&task_world, &engine, &store).await
     });
     if let Err(error) = check.await {

@@ -15,9 +15,10 @@ use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, DiskName, Engine, MetricKind, WakeMode};
 use wakedisk_host::{AcceptedTokens, Daemon, DaemonDependencies, TokenTable};
+use wakedisk_test_support::LogServerConnections;
 
 use crate::api_observer::{DiskRequest, observe_disk_request};
-use crate::faults::Network;
+use crate::faults::{Network, connect_log_servers};
 use crate::request_trace::RequestTrace;
 use crate::scenario::{generate_cache_capacity, generate_daemon_config, generate_process_options};
 use crate::sockets::MemorySockets;
@@ -34,6 +35,7 @@ pub struct Host {
     pub process: Process,
     pub connection: Arc<Connection>,
     zone_connections: ZoneConnections,
+    server_connections: Option<LogServerConnections>,
     pub network: Arc<Network>,
     /// Applies only to its requests to log stores.
     pub log_store_network: Arc<Network>,
@@ -53,6 +55,8 @@ pub struct Host {
     daemon: OnceLock<Arc<Daemon>>,
     router: OnceLock<Router>,
     is_stopping: AtomicBool,
+    /// Whether its settings name the log servers, and enable GC.
+    pub sweeps_streams: AtomicBool,
 }
 
 impl Host {
@@ -60,11 +64,15 @@ impl Host {
     pub async fn start(world: &Arc<World>, name: &str) -> Arc<Self> {
         loop {
             let (host, random) = (Self::create_process(world, name), &world.random);
-            let config = generate_daemon_config(random, &world.scenario, name);
+            let mut config = generate_daemon_config(random, &world.scenario, name);
+            if let Some(fleet) = world.log_servers.as_ref().filter(|_| random.draw_bool(0.9)) {
+                config.engine.log_servers = fleet.servers.list_urls();
+                host.sweeps_streams.store(config.engine.gc.is_enabled, Relaxed);
+            }
             tracing::debug!(config = ?config.engine, "host starts");
             let dependencies = DaemonDependencies {
                 log_store_connector: Some(host.zone_connections.create_connector()),
-                log_server_connector: None,
+                log_server_connector: host.server_connections.as_ref().map(LogServerConnections::create_connector),
                 backend: host.connection.clone(),
                 cache: Arc::new(Cache::with_storage(host.cache_storage.clone(), generate_cache_capacity(random))),
                 environment: Arc::new(host.process.clone()),
@@ -114,6 +122,8 @@ impl Host {
         let host = Arc::new(Self {
             world: Arc::downgrade(world),
             name: name.to_owned(),
+            server_connections: connect_log_servers(world, &process, &network),
+            sweeps_streams: false.into(),
             network,
             log_store_network,
             zone_connections,

@@ -28,6 +28,7 @@ mod world;
 
 pub use recorder::Outcome;
 pub use runner::{Summary, run_seed, run_seeds};
+pub use scenario::FIRST_LOG_SERVER_SEED;
 use wakedisk_test_support::{
     Connection, Fault, FaultRates, MAX_DELAY_MILLISECONDS, MemoryStore, Method, Process, ProcessOptions, Random,
     Request, ZoneConnections, Zones,

@@ -14,6 +14,7 @@ use wakedisk_engine::{
 use wakedisk_format::{BLOCK_SIZE, DiskId};
 
 use crate::audit::{inspect_store, read_image};
+use crate::faults::CopyDamage;
 use crate::host::Host;
 use crate::layout::{CELLS_PER_BLOCK, Image, decode_cells, encode_cells, make_stamp};
 use crate::oracle::{Edit, Operation};
@@ -147,7 +148,8 @@ pub fn verify_snapshot(world: &Arc<World>, record: &Arc<DiskRecord>, name: Snaps
         }));
         Ok(())
     };
-    let (task_world, verification) = (world.clone(), inspect_store(world, world.store.copy(), verify));
+    let (task_world, verification) =
+        (world.clone(), inspect_store(world, world.store.copy(), CopyDamage::Survivable, verify));
     world.tasks.spawn(async move {
         if let Err(error) = verification.await {
             task_world.recorder.record_failure(error.to_string());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, ErrorKind, WakeRequest};
 
+use crate::faults::{match_server_problems, match_zone_problems};
 use crate::host::Host;
 use crate::world::{DiskRecord, World};
 use crate::{audit, faults, lifecycle};
@@ -248,7 +249,9 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
                 .transpose()?;
         }
         (CheckDisks, _) => {
-            let (engine, is_expected) = (host.get_engine().clone(), crate::faults::match_zone_problems(world));
+            let (is_zone_problem, is_server_problem) = (match_zone_problems(world), match_server_problems(world));
+            let is_expected = move |problem: &str| is_zone_problem(problem) || is_server_problem(problem);
+            let engine = host.get_engine().clone();
             host.process
                 .run(async move { lifecycle::check_disks_except(&engine, is_expected).await })
                 .await

@@ -22,6 +22,8 @@ const MAX_CLOCK_RATE_ERROR: f64 = 0.045;
 const LARGE_RECORD_SEED_INTERVAL: u64 = 50;
 /// One seed in this many has log stores.
 const ZONAL_SEED_INTERVAL: u64 = 3;
+/// The seeds from this one on have log servers instead of log stores.
+pub const FIRST_LOG_SERVER_SEED: u64 = 1_000_000_000_000;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -76,7 +78,8 @@ impl Scenario {
         }
         Self {
             has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),
-            erasable_zone: (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL).then(|| random.draw(0..LOG_STORE_COUNT)),
+            erasable_zone: (seed < FIRST_LOG_SERVER_SEED && (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL))
+                .then(|| random.draw(0..LOG_STORE_COUNT)),
             zone_loss: ZoneLoss::CYCLE
                 [(seed / ZONAL_SEED_INTERVAL % ZoneLoss::CYCLE.len() as u64).strict_as::<usize>()],
             host_count: random.draw(2..=4),

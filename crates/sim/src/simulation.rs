@@ -50,7 +50,8 @@ async fn run_phases(world: &Arc<World>) {
 
     let operators = spawn_periodically(world, scenario.operation_interval_milliseconds, operations::run_operation);
     let faults = spawn_periodically(world, scenario.fault_interval_milliseconds, faults::inject_fault);
-    _ = timeout(scenario.duration, futures::future::join3(operators, faults, faults::inject_zone_faults(world))).await;
+    let (zone_faults, server_faults) = (faults::inject_zone_faults(world), faults::inject_server_faults(world));
+    _ = timeout(scenario.duration, futures::future::join4(operators, faults, zone_faults, server_faults)).await;
 
     world.recorder.record_event("faults_stopped", ());
     world.faults_stopped.cancel();
@@ -110,6 +111,7 @@ async fn flush_and_move_disks(world: &Arc<World>) {
     require_progress(world, "the last wakes", join_all(records.iter().map(reopen))).await;
     if !force {
         require_progress(world, "the cleanup of dead logs", wait_for_log_cleanup(world, hosts.len())).await;
+        require_progress(world, "the cleanup of streams", faults::wait_for_stream_cleanup(world)).await;
     }
 }
 

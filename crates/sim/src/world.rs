@@ -12,13 +12,13 @@ use tokio_util::task::TaskTracker;
 use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{AttachmentId, DiskName, LOG_STORE_COUNT, SnapshotName};
 
-use crate::faults::Network;
+use crate::faults::{Network, ServerFleet};
 use crate::host::Host;
 use crate::layout::Layout;
 use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
 use crate::recorder::Recorder;
-use crate::scenario::Scenario;
+use crate::scenario::{FIRST_LOG_SERVER_SEED, Scenario};
 use crate::{MemoryStore, Random, Zones, store_observer};
 
 /// What the simulator knows about one disk name.
@@ -48,6 +48,7 @@ pub struct World {
     pub zones: Zones,
     /// The faults of each zone, which affect all hosts.
     pub zone_networks: [Arc<Network>; LOG_STORE_COUNT],
+    pub log_servers: Option<ServerFleet>,
     pub recorder: Recorder,
     /// Every process that was ever started, oldest first.
     pub hosts: Mutex<Vec<Arc<Host>>>,
@@ -69,6 +70,7 @@ impl World {
         let scenario = Scenario::generate(seed, &random);
         let world = Arc::new(Self {
             layout: Layout::generate(&random, scenario.has_large_records),
+            log_servers: (seed >= FIRST_LOG_SERVER_SEED).then(|| ServerFleet::generate(&random)),
             scenario,
             random,
             store: MemoryStore::new(),

@@ -1,11 +1,12 @@
 //! Log servers in the current tokio runtime: the real journal on a disk in memory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use wakedisk_log_protocol::{LogServerError, LogServerResult, Request, Response, ServerStatus};
+use wakedisk_log_protocol::{Incarnation, LogServerError, LogServerResult, Request, Response, ServerStatus, StreamId};
 use wakedisk_log_server::{BLOCK_SIZE, GroupCommit, Journal, JournalOptions, MemoryStorage, Storage};
 
 use crate::Random;
@@ -37,18 +38,8 @@ impl LogServers {
     pub fn with_options(count: usize, seed: u64, options: LogServerOptions) -> Self {
         let random = Random::new(seed);
         let start_server = |index| {
-            let server = TestLogServer(Arc::new(Machine {
-                url: format!("tcp://log-{index}:7500"),
-                zone: format!("zone-{}", index % ZONE_COUNT),
-                options,
-                random: Arc::new(Random::new(random.draw_u64())),
-                storage: Mutex::new(MemoryStorage::new(options.capacity_bytes)),
-                journal: watch::Sender::new(None),
-                is_paused: watch::Sender::new(false),
-                sync_time: Mutex::new(Duration::from_millis(1)),
-            }));
-            server.start();
-            server
+            let (url, zone) = (format!("tcp://log-{index}:7500"), format!("zone-{}", index % ZONE_COUNT));
+            TestLogServer::create(url, zone, options, random.draw_u64(), MemoryStorage::new(options.capacity_bytes))
         };
         Self((0..count).map(start_server).collect())
     }
@@ -72,9 +63,46 @@ struct Machine {
     journal: watch::Sender<Option<Arc<Journal>>>,
     is_paused: watch::Sender<bool>,
     sync_time: Mutex<Duration>,
+    /// The streams that this process has opened, unless the disk was corrupted since. A copy inherits them, and
+    /// reports them as continuous although it has replayed them.
+    intact_incarnations: Mutex<BTreeSet<Incarnation>>,
 }
 
 impl TestLogServer {
+    fn create(url: String, zone: String, options: LogServerOptions, seed: u64, storage: MemoryStorage) -> Self {
+        let server = Self(Arc::new(Machine {
+            url,
+            zone,
+            options,
+            random: Arc::new(Random::new(seed)),
+            storage: Mutex::new(storage),
+            journal: watch::Sender::new(None),
+            is_paused: watch::Sender::new(false),
+            sync_time: Mutex::new(Duration::from_millis(1)),
+            intact_incarnations: Mutex::default(),
+        }));
+        server.start();
+        server
+    }
+
+    /// Returns an independent, running server that answers fences and reads as this one would now.
+    pub fn copy(&self) -> Self {
+        let Machine { url, zone, options, random, .. } = &*self.0;
+        let copy = Self::create(url.clone(), zone.clone(), *options, random.draw_u64(), self.copy_image());
+        if self.0.journal.borrow().as_ref().is_some_and(|journal| journal.get_failure().is_none()) {
+            *copy.0.intact_incarnations.lock() = self.0.intact_incarnations.lock().clone();
+        }
+        copy
+    }
+
+    /// Returns nothing while the process is down.
+    pub fn list_streams(&self, bucket_id: u128) -> Vec<StreamId> {
+        let Ok(Response::Streams(streams)) = self.run_request(Request::ListStreams { bucket_id }) else {
+            return Vec::new();
+        };
+        streams.iter().map(|summary| summary.stream).collect()
+    }
+
     pub fn get_url(&self) -> &str {
         &self.0.url
     }
@@ -155,6 +183,7 @@ impl TestLogServer {
     /// continues, and notices only when it reads them.
     pub fn corrupt_bytes(&self, bytes: &[u8]) -> usize {
         let storage = self.get_storage();
+        self.0.intact_incarnations.lock().clear();
         let offsets = storage.find_bytes(bytes);
         offsets.iter().for_each(|&offset| storage.corrupt_byte(offset));
         offsets.len()
@@ -163,6 +192,7 @@ impl TestLogServer {
     /// Damages one byte in each of `count` random blocks that were ever written. The process continues.
     pub fn corrupt_random_blocks(&self, count: usize) {
         let (storage, random) = (self.get_storage(), &self.0.random);
+        self.0.intact_incarnations.lock().clear();
         let blocks = storage.list_blocks();
         for _ in 0..count {
             storage.corrupt_byte(random.choose(&blocks) + random.draw_log_uniform(0..BLOCK_SIZE as u64));
@@ -192,6 +222,7 @@ impl TestLogServer {
     fn replace_storage(&self, storage: MemoryStorage) {
         assert_eq!(storage.get_size(), self.0.options.capacity_bytes);
         self.0.journal.send_replace(None);
+        self.0.intact_incarnations.lock().clear();
         *self.0.storage.lock() = storage;
     }
 
@@ -204,6 +235,13 @@ impl TestLogServer {
             wait_until_resumed().await;
             let mut commit = GroupCommit::new(&journal);
             let mut result = commit.start_request(0, request);
+            match &mut result {
+                Some(Ok(Response::Opened(opened))) => _ = self.0.intact_incarnations.lock().insert(opened.incarnation),
+                Some(Ok(Response::Fenced(fenced))) if journal.get_failure().is_none() => {
+                    fenced.is_continuous |= self.0.intact_incarnations.lock().contains(&fenced.incarnation);
+                }
+                _ => {}
+            }
             if commit.has_unsynced_writes() {
                 commit.write_buffer();
                 let sync_time = *self.0.sync_time.lock();

@@ -1,6 +1,6 @@
 //! A short run of the simulator. CI also runs many more seeds with the `wakedisk-sim` binary.
 
-use wakedisk_sim::{run_seed, run_seeds};
+use wakedisk_sim::{FIRST_LOG_SERVER_SEED, run_seed, run_seeds};
 
 const BATCH_SEED_COUNT: u16 = 500;
 const MAX_SEED_COUNT: u64 = 1500;
@@ -59,11 +59,36 @@ const REQUIRED_EVENTS: &[&str] = &[
     "head.suspended",
 ];
 
+const REQUIRED_LOG_SERVER_EVENTS: &[&str] = &[
+    "fault.server_corruption",
+    "fault.server_disk_failure",
+    "fault.server_misrouting",
+    "fault.server_partition",
+    "fault.server_restart",
+    "fault.server_rollback",
+    "fault.server_wipe",
+    "fault.server_zone_destruction",
+    "fault.total_power_loss",
+    "guest.zombie_flush",
+    "log_server_batches",
+    "log_server_fallback_records",
+    "oracle.takeover_waited",
+];
+
 #[test]
 fn keeps_the_promises_and_reaches_rare_paths() {
+    run_until_reached(0, REQUIRED_EVENTS);
+}
+
+#[test]
+fn keeps_the_promises_with_log_servers() {
+    run_until_reached(FIRST_LOG_SERVER_SEED, REQUIRED_LOG_SERVER_EVENTS);
+}
+
+fn run_until_reached(base_seed: u64, required_events: &[&str]) {
     // Any change to the order of requests changes the seeds that reach a path, and one batch can miss the rarest.
-    let mut missing_events = REQUIRED_EVENTS.to_vec();
-    for first_seed in (0..MAX_SEED_COUNT).step_by(BATCH_SEED_COUNT.into()) {
+    let mut missing_events = required_events.to_vec();
+    for first_seed in (base_seed..base_seed + MAX_SEED_COUNT).step_by(BATCH_SEED_COUNT.into()) {
         let seeds = first_seed..first_seed + u64::from(BATCH_SEED_COUNT);
         let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get().min(8), 5);
         assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
@@ -72,15 +97,17 @@ fn keeps_the_promises_and_reaches_rare_paths() {
             return;
         }
     }
-    panic!("no seed below {MAX_SEED_COUNT} reached {missing_events:?}");
+    panic!("none of {MAX_SEED_COUNT} seeds from {base_seed} reached {missing_events:?}");
 }
 
 #[test]
 fn repeats_the_trace_of_a_seed() {
     let run_on_new_thread = |seeds: Vec<u64>| std::thread::spawn(|| Vec::from_iter(seeds.into_iter().map(run_seed)));
-    let (forward, backward) = (run_on_new_thread((0..60).collect()), run_on_new_thread((0..60).rev().collect()));
+    let seeds = Vec::from_iter((0..60).chain(FIRST_LOG_SERVER_SEED..FIRST_LOG_SERVER_SEED + 20));
+    let (forward, backward) =
+        (run_on_new_thread(seeds.clone()), run_on_new_thread(seeds.iter().rev().copied().collect()));
     let (forward, backward) = (forward.join().unwrap(), backward.join().unwrap());
-    for (seed, (first, second)) in forward.iter().zip(backward.iter().rev()).enumerate() {
+    for ((first, second), seed) in forward.iter().zip(backward.iter().rev()).zip(seeds) {
         assert_eq!(first, second, "seed={seed}");
     }
     assert_ne!(forward[0].trace_digest, forward[1].trace_digest);
