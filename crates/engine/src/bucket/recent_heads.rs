@@ -10,7 +10,8 @@ use super::{HeadStore, HeadWrite, StoredHead};
 use crate::protocol::head::find_interrupted_attachment;
 
 /// An older version has often been replaced, and a swap that conflicts takes longer than the read that it was to save.
-const MAX_VERSION_AGE: Duration = Duration::from_secs(10);
+/// Unlike that read, a swap that the store does not answer also delays a stop.
+const MAX_VERSION_AGE: Duration = Duration::from_secs(3);
 
 impl HeadStore {
     pub(super) fn record_recent_head(&self, class: Class, write: &HeadWrite) {

@@ -48,8 +48,9 @@ async fn assert_stop_expires_request(host: &Host, operation: &str) {
 async fn stop_expires_a_request_that_waits_for_a_head() {
     for operation in ["wake", "resize", "resize to the same size", "sleep"] {
         let [host, peer] = start_fast_hosts(&Cluster::default()).await;
-        create_parent(&host).await;
-        host.client.create_fork("fork", "parent", "base").await.unwrap();
+        // A host does not read a head that it has just written.
+        create_parent(&peer).await;
+        peer.client.create_fork("fork", "parent", "base").await.unwrap();
         create_limited_disk(&host, Protocol::Nbd).await.0.write(0, DATA.into()).await.unwrap();
         drop_requests(&host, "heads/fork/");
         assert_stop_expires_request(&host, operation).await;

@@ -9,8 +9,8 @@ use crate::fixture::Cluster;
 
 #[tokio::test(start_paused = true)]
 async fn error_has_its_own_kind_and_names_the_heal_command() {
-    let [host] = Cluster::default().start_hosts().await;
-    host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let [host, peer] = Cluster::default().start_hosts().await;
+    peer.client.create_disk("disk", DISK_SIZE).await.unwrap();
     host.connection.set_interceptor(|request| {
         (request.method == Method::Get && request.key.starts_with("heads/"))
             .then_some(Fault::Refuse(StoreError::NotFound))
