@@ -37,3 +37,24 @@ A forced wake that arrives after the takeover of a silent machine waits 0.3 s lo
 
 A 401 proves neither that the holder is alive nor that it is dead, since another cluster may have its address. Its heartbeats decide. The first
 version waited a fifth of the failure timeout for one, which made a wake time out where that was an hour; it is now three heartbeat intervals.
+
+## Correlated loss
+
+**Problem.** After one suspicion a host watched every log, with two GETs per log and second, on the 64 permits that its own heartbeat also needed. With a
+third of 200 hosts stopped, 58 of 198 disks were readable after 59 s. Watching 12 logs after a suspicion bounded that, but left a tail of 17 s: a host whose three
+usual watchers were lost too had never answered its new ones, and so got the long timeout.
+
+| Option | Result |
+|---|---|
+| Watch 12 logs all the time | No tail, but 24 GET/s on every idle host, or $25 a month |
+| **Probe 12 all the time, and read a descriptor only when its host does not answer** | A host that answers is never taken over, so its descriptor decides nothing. An idle host went from 6 GET/s to one read of each descriptor a minute |
+| List the logs every 4 s | $3.24 a month, which alone exceeds the $2 for all idle scans |
+| **Watch in both directions, and list once a minute** | Watching is then mutual, so a new host's first probes tell exactly its watchers to list the logs. No announcement is needed |
+| Read each host's zone from its descriptor | A GET for every host, by every host |
+| **Put a hash of the zone in the log's id** | The listing shows it, no object changes, and a host without a zone counts as a zone of its own |
+
+With 12 neighbors, zones matter little when a third is lost: all 12 are lost with a probability of 2 in a million. They matter for a zone that has most of the hosts.
+
+**A wrong guess.** Twelve watchers seemed harmless, since only one claim wins. But each claimant lists the 32 lanes beside its swap, and the losers cancel those
+requests, which closes their connections. At 300 hosts, on a machine that was also compiling, that exhausted the local ports, and no wake finished in a minute. A watcher now
+waits one check for each nearer one. In `bench zone-loss`, a survivor's LISTs in the 10 s after the loss fell from 5.9 a second (30 hosts) to 3.3 (60 hosts); 0.4.0 sent 3.9 at 30.

@@ -1,6 +1,6 @@
 //! Chooses the logs that a host watches, from their ids alone. See `journal/failure-detection.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::LogId;
 
@@ -15,16 +15,19 @@ const MAX_PASSIVE_COUNT: usize = 32;
 /// of another zone from which only logs of one of the two zones separate it. So each log has a watcher in another zone,
 /// and two hosts watch each other or neither does, by which a new host's probes reach its watchers.
 ///
-/// The host of a passive log watches nobody, so that log is watched but adds no distance.
+/// The host of a passive log watches nobody, so that log is watched but adds no distance. Each log comes with its
+/// distance: the number of nearer ones in its direction, up to `NEIGHBOR_COUNT`.
 pub(super) fn choose_neighbors(
     own_id: LogId,
     other_ids: &[LogId],
     is_passive: impl Fn(LogId) -> bool,
-) -> BTreeSet<LogId> {
+) -> BTreeMap<LogId, usize> {
     let mut ring = other_ids.to_vec();
     ring.sort_by_key(|log_id| u128::from(*log_id).wrapping_sub(own_id.into()));
     let mut neighbors = choose_in_direction(own_id, ring.iter().copied(), &is_passive);
-    neighbors.extend(choose_in_direction(own_id, ring.iter().copied().rev(), &is_passive));
+    for (log_id, distance) in choose_in_direction(own_id, ring.iter().copied().rev(), &is_passive) {
+        neighbors.entry(log_id).and_modify(|other| *other = distance.min(*other)).or_insert(distance);
+    }
     neighbors
 }
 
@@ -32,8 +35,8 @@ fn choose_in_direction(
     own_id: LogId,
     ring: impl Iterator<Item = LogId>,
     is_passive: impl Fn(LogId) -> bool,
-) -> BTreeSet<LogId> {
-    let (mut neighbors, mut zones_between) = (BTreeSet::new(), BTreeSet::new());
+) -> BTreeMap<LogId, usize> {
+    let (mut neighbors, mut zones_between) = (BTreeMap::new(), BTreeSet::new());
     let (own_zone, mut distance, mut passive_count) = (own_id.get_zone_hash(), 0, 0);
     for log_id in ring {
         let zone = log_id.get_zone_hash();
@@ -41,7 +44,7 @@ fn choose_in_direction(
             && zones_between.len() == 1
             && (zones_between.contains(&own_zone) || zones_between.contains(&zone));
         if distance < NEIGHBOR_COUNT || is_across_boundary {
-            neighbors.insert(log_id);
+            neighbors.insert(log_id, distance.min(NEIGHBOR_COUNT));
         }
         if is_passive(log_id) {
             passive_count += 1;
@@ -58,8 +61,6 @@ fn choose_in_direction(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
 
     fn create_ring(zones: impl IntoIterator<Item = &'static str>) -> Vec<LogId> {
@@ -69,7 +70,7 @@ mod tests {
     fn choose_for_all(ring: &[LogId]) -> BTreeMap<LogId, BTreeSet<LogId>> {
         let choose = |own_id: &LogId| {
             let other_ids = Vec::from_iter(ring.iter().copied().filter(|log_id| log_id != own_id));
-            (*own_id, choose_neighbors(*own_id, &other_ids, |_| false))
+            (*own_id, choose_neighbors(*own_id, &other_ids, |_| false).into_keys().collect())
         };
         ring.iter().map(choose).collect()
     }
@@ -100,6 +101,7 @@ mod tests {
         let ring = create_ring(std::iter::repeat_n("a", 100));
         let neighbors = choose_neighbors(ring[0], &ring[1..], |log_id| ring[1..4].contains(&log_id));
         let expected = ring[1..4 + NEIGHBOR_COUNT].iter().chain(&ring[100 - NEIGHBOR_COUNT..]);
-        assert_eq!(neighbors, expected.copied().collect());
+        assert!(neighbors.keys().eq(expected));
+        assert_eq!([1, 4, 5, 99, 98].map(|index| neighbors[&ring[index]]), [0, 0, 1, 0, 1]);
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -52,7 +52,10 @@ type Watches = BTreeMap<LogId, (Arc<WatchedLog>, DropGuard)>;
 struct WatchedLog {
     /// The log is not `Active`, or its host cannot read this bucket's descriptors, so that host watches nobody.
     is_passive: AtomicBool,
-    /// The log is not passive, and its host has answered the last probe promptly.
+    /// After an answer or a change of the descriptor, this many checks read nothing. So the nearest live watcher
+    /// normally claims a takeover alone.
+    distance: AtomicUsize,
+    /// The descriptor has not been read for lack of an answer since the last prompt one.
     is_idle: AtomicBool,
     last_answer: Mutex<Option<Answer>>,
 }
@@ -116,15 +119,18 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
         // This process answers the probes for a log that it has abandoned, so no other host takes that over.
         let former_ids = Vec::from_iter(log_ids.extract_if(.., |log_id| recoverer.logs.contains(*log_id)));
         let is_passive = |log_id| watched.get(&log_id).is_some_and(|(log, _)| log.is_passive.load(Relaxed));
-        let mut chosen_ids = choose_neighbors(own_log.id, &log_ids, is_passive);
-        chosen_ids.extend(former_ids);
-        for log_id in watched.keys().filter(|log_id| !chosen_ids.contains(log_id)) {
+        let mut distances = choose_neighbors(own_log.id, &log_ids, is_passive);
+        distances.extend(former_ids.into_iter().map(|log_id| (log_id, 0)));
+        for log_id in watched.keys().filter(|log_id| !distances.contains_key(log_id)) {
             // Its recoverer may have kept the slots for a head that it could not read.
             recoverer.start_clean_up(*log_id);
         }
-        let continue_watch =
-            |log_id| (log_id, watched.remove(&log_id).unwrap_or_else(|| start_watch(&recoverer, log_id)));
-        watched = chosen_ids.into_iter().map(continue_watch).collect();
+        let continue_watch = |(log_id, distance)| {
+            let (log, guard) = watched.remove(&log_id).unwrap_or_else(|| start_watch(&recoverer, log_id));
+            log.distance.store(distance, Relaxed);
+            (log_id, (log, guard))
+        };
+        watched = distances.into_iter().map(continue_watch).collect();
         let wait = wait_for_change(&recoverer, &own_log, &watched, &log_ids);
         _ = timeout(get_check_interval(&recoverer) * CHECKS_PER_IDLE_READ, wait).await;
     }
@@ -169,6 +175,7 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
     // Probes are counted instead of timed, so a pause of this host does not count against the other.
     checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut observed: Option<StoredDescriptor> = None;
+    let mut remaining_skip_count = 0;
     for check_number in (0..CHECKS_PER_IDLE_READ).cycle() {
         checks.tick().await;
         let (sender, answer) = oneshot::channel();
@@ -177,11 +184,16 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
         let is_answered =
             liveness.is_some() && timeout(check_interval / PROMPT_ANSWER_DIVISOR, answer).await == Ok(Ok(()));
         let is_idle = is_answered && !log.is_passive.load(Relaxed);
-        log.is_idle.store(is_idle, Relaxed);
-        if is_idle && check_number > 0 {
+        remaining_skip_count = if is_idle { log.distance.load(Relaxed) + 1 } else { remaining_skip_count };
+        log.is_idle.fetch_or(is_idle, Relaxed);
+        if remaining_skip_count > 0 && check_number > 0 {
+            remaining_skip_count -= 1;
             continue;
         }
+        log.is_idle.store(is_idle, Relaxed);
+        remaining_skip_count = remaining_skip_count.saturating_sub(1);
         let started_at = recoverer.environment.get_boot_time();
+        let previous_etag = observed.as_ref().map(|stored| stored.etag.clone());
         let result = match observed.take() {
             Some(previous) => recoverer.descriptors.refresh_descriptor(Class::Heartbeat, previous).await,
             None => {
@@ -197,6 +209,9 @@ async fn watch_log(recoverer: Arc<Recoverer>, log_id: LogId, log: Arc<WatchedLog
         match result {
             Ok(stored) => {
                 let liveness = if is_answered { Liveness::Answering } else { liveness.unwrap_or(Liveness::Unknown) };
+                if previous_etag.is_some_and(|etag| etag != stored.etag) {
+                    remaining_skip_count = log.distance.load(Relaxed);
+                }
                 check_log(&recoverer, observed.insert(stored), liveness, started_at);
             }
             Err(error) => {
