@@ -233,6 +233,11 @@ async fn copy_that_reads_the_slots_last_equals_the_bucket_of_an_unacknowledged_f
         while scenario.get_descriptor_bytes() == descriptor {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+        // No heartbeat may fall between the times at which the two histories are copied.
+        let previous_descriptor = scenario.get_descriptor_bytes();
+        while scenario.get_descriptor_bytes() == previous_descriptor {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         scenario.disk.write(0, generate_block(1)).await.unwrap();
         if !is_acknowledged {
             set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
