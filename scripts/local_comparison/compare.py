@@ -2,7 +2,7 @@
 """Compares wakedisk with log servers to other disks on one local drive, in alternating rounds.
 
 `flushes` needs nbdkit, and Debian's ceph-mon, ceph-mgr, ceph-osd, ceph-common, qemu-utils and qemu-block-extra.
-`programs` needs root, nbdkit, nbdfuse, sqlite3, git, dpkg and python3-venv. Every server listens on 127.0.0.1 or a socket.
+`programs` needs root, nbdkit, nbdfuse, sqlite3, git, dpkg, pip and python3-venv. Every server listens on 127.0.0.1 or a socket.
 """
 
 import argparse

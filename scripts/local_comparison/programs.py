@@ -57,9 +57,10 @@ JOBS = [
         "dpkg --root=root --log=dpkg.log --refuse-unsafe-io -i ./*.deb",
     ),
     Job(
-        "pip, the bundled wheels",
-        "python3 -m venv --without-pip app",
-        "app/bin/python -m ensurepip",
+        "pip, Debian's wheels of pip and setuptools",
+        "cp /usr/share/python-wheels/*.whl .",
+        # Compiling would take several times as long as the I/O, and hide it in the sum.
+        "python3 -m pip install --no-index --no-compile --disable-pip-version-check --target=lib ./*.whl",
     ),
 ]
 

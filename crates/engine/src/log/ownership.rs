@@ -22,6 +22,8 @@ const MAX_HEARTBEAT_GAP: u32 = 4;
 /// Bounds the GETs of one descriptor. A commit confirms ownership too and counts as one, so a busy host sends few.
 const CONFIRMATIONS_PER_SECOND: f64 = 150.0;
 const MAX_CONFIRMATION_BURST: f64 = 2400.0;
+/// It delays a read by at most 60 ms.
+const MAX_CONFIRMATION_DEBT: f64 = 8.0;
 /// A read gets this many GETs, which cost half a PUT, for each PUT by which a flush with writes is hedged.
 const GETS_PER_FLUSH_HEDGE: usize = 6;
 /// Bounds the reads in flight during an outage.
@@ -64,6 +66,14 @@ impl Ownership {
         self.heartbeats.lock().lease = Lease::Revoked;
     }
 
+    /// At saturation the reads take each token as it appears, so a commit must be able to overdraw the budget.
+    fn charge_commit(&self) {
+        let mut budget = self.read_budget.lock();
+        if budget.get_token_count() > -MAX_CONFIRMATION_DEBT {
+            budget.take(1.0);
+        }
+    }
+
     fn request_read(&self, min_number: RequestNumber) {
         self.requested_read.send_modify(|number| *number = min_number.max(*number));
     }
@@ -104,7 +114,7 @@ impl Log {
     /// Records the durable commit `number`, of which no request was sent before the boot time `first_sent_at`.
     pub(super) fn record_commit(&self, number: RequestNumber, first_sent_at: Duration) {
         self.ownership.heartbeats.lock().lease.record_commit(first_sent_at, &self.config);
-        _ = self.ownership.read_budget.lock().try_take(1.0);
+        self.ownership.charge_commit();
         self.ownership.confirmations.record_success(number);
     }
 

@@ -160,23 +160,37 @@ async fn empty_flush_ignores_a_read_that_began_before_it() {
     assert_eq!(tokio::join!(try_flush(&scenario.disk), flush_after_takeover), (true, false));
 }
 
-#[tokio::test(start_paused = true)]
-async fn empty_flushes_share_a_bounded_rate_of_reads() {
-    const SECONDS: u64 = 60;
-    let scenario = Scenario::start().await;
-    let read_count = std::sync::Arc::new(AtomicU64::new(0));
-    let counter = read_count.clone();
+/// Returns the reads of the descriptor per second, at 200 empty flushes/s and once the burst is spent.
+async fn measure_read_rate(has_commits: bool) -> u64 {
+    const WARM_UP: Duration = Duration::from_secs(20);
+    const SECONDS: u32 = 10;
+    let (scenario, read_count) = (Scenario::start().await, std::sync::Arc::new(AtomicU64::new(0)));
+    scenario.holder.connection.set_latency(20..60);
+    let (counter, start_time) = (read_count.clone(), tokio::time::Instant::now());
     scenario.holder.connection.set_interceptor(move |request| {
-        counter.fetch_add(DESCRIPTOR_GET(request).into(), Relaxed);
+        counter.fetch_add((DESCRIPTOR_GET(request) && start_time.elapsed() >= WARM_UP).into(), Relaxed);
         None
     });
-    let flush_after_delay = async |index| {
-        tokio::time::sleep(Duration::from_millis(index * 4)).await;
-        assert!(try_flush(&scenario.disk).await);
+    let flush_after_delay = async |delay| {
+        tokio::time::sleep(delay).await;
+        if has_commits {
+            Image::default().write_blocks(&scenario.other_disk, [0]).await;
+        }
+        assert_eq!(
+            tokio::join!(try_flush(&scenario.disk), async { !has_commits || try_flush(&scenario.other_disk).await }),
+            (true, true)
+        );
     };
-    futures::future::join_all((0..SECONDS * 250).map(flush_after_delay)).await;
-    let reads_per_second = read_count.load(Relaxed) / SECONDS;
-    assert!((100..200).contains(&reads_per_second), "reads_per_second={reads_per_second}");
+    let delays = (0..).map(|index| Duration::from_millis(index * 5));
+    let end = WARM_UP + Duration::from_secs(SECONDS.into());
+    futures::future::join_all(delays.take_while(|delay| *delay < end).map(flush_after_delay)).await;
+    read_count.load(Relaxed) / u64::from(SECONDS)
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_flushes_share_a_bounded_rate_of_reads_that_commits_reduce() {
+    let rates = [measure_read_rate(false).await, measure_read_rate(true).await];
+    assert!((140..160).contains(&rates[0]) && rates[1] < 60, "reads per second without and with commits: {rates:?}");
 }
 
 #[tokio::test(start_paused = true)]
