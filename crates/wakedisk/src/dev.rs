@@ -110,7 +110,7 @@ fn describe_processes(cluster: &Cluster) -> String {
     }
     for server in cluster.log_servers() {
         let (url, pid) = (server.get_url(), server.get_process().pid());
-        text += &format!("{:<13} {url}  pid {pid}  {}\n", server.name(), server.zone());
+        text += &format!("{:<13} {url}  {}  pid {pid}\n", server.name(), server.zone());
     }
     text
 }

@@ -17,7 +17,7 @@ use super::device::Device;
 use super::machine::SupervisedHost;
 use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream, Request};
 use super::rollout::Rollout;
-use super::workload::Connection;
+use super::workload::{Connection, has_bulk_region};
 
 const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FORCE_PROBABILITY: f64 = 0.05;
@@ -46,9 +46,12 @@ pub struct GuestArgs {
     /// Chance that a guest of every eighth disk only flushes 1.2 to 12 MiB at a time
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub bulk_percent: u32,
-    /// The guests' protocols: nbd, vhost-user-blk or file, which gets a write cache
+    /// The guests' protocols: nbd, vhost-user-blk or file, which gets a write cache unless --write-through is given
     #[arg(long, value_name = "PROTOCOL", value_delimiter = ',', default_value = "nbd")]
     pub protocols: Vec<Protocol>,
+    /// Files write through, except on every eighth disk, whose large writes the kernel would split
+    #[arg(long)]
+    pub write_through: bool,
     /// Passed to the hosts. A guest's request may fail once it has waited this long
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "operators")]
     pub request_deadline: Option<Duration>,
@@ -89,6 +92,10 @@ impl Guests {
         Self { host, stream, args, claimed_disks: Mutex::default(), session_epochs: Mutex::default() }
     }
 
+    fn is_write_through(&self, disk: u32, protocol: Protocol) -> bool {
+        self.args.write_through && protocol == Protocol::File && !has_bulk_region(disk)
+    }
+
     fn append(&self, disk: u32, entry: DiskEntry) {
         self.stream.append(Entry::Disk(disk, entry));
     }
@@ -107,8 +114,12 @@ impl Guests {
         }
         // A repeated wake cannot change the protocol.
         let protocol = self.args.protocols[disk as usize % self.args.protocols.len()];
-        let request =
-            WakeRequest { force, protocol, write_cache: protocol == Protocol::File, ..WakeRequest::default() };
+        let request = WakeRequest {
+            force,
+            protocol,
+            write_cache: protocol == Protocol::File && !self.is_write_through(disk, protocol),
+            ..WakeRequest::default()
+        };
         let result = self.host.get_client().wake_disk(&format_disk_name(disk), &request).await;
         let outcome = match &result {
             Ok(_) => CallOutcome::Succeeded { is_host_unchanged: true },
@@ -147,6 +158,7 @@ impl Guests {
             disk,
             epoch: session.epoch,
             client,
+            is_write_through: self.is_write_through(disk, session.attachment.protocol),
             stream: self.stream.clone(),
             first_failure_duration: OnceLock::new(),
         })

@@ -46,6 +46,9 @@ use crate::report::Report;
 use crate::setup::collect_concurrently;
 
 const RECORD_FILE_NAME: &str = "record";
+/// Each host reaches the store through a relay of its own, so it takes another's log for that of a copy of the bucket, and
+/// leaves it on the log servers for the retention.
+const LOG_SERVER_HOST_ARGS: [&str; 2] = ["--log-retention=5s", "--gc-interval=5s"];
 const READ_BACK_CONCURRENCY: usize = 128;
 
 #[derive(Debug, clap::Args)]
@@ -208,7 +211,7 @@ impl Campaign {
             token: self.token.clone(),
             log_store_count: self.args.log_stores,
             log_servers: LogServerConfig { external_urls: self.args.log_server_urls.clone(), ..defaults.log_servers },
-            host_args: workload::complete_host_args(&self.args.host_args),
+            host_args: workload::complete_host_args(&self.args.host_args, &workload::DEFAULT_HOST_ARGS),
             // Earlier releases refuse the flag.
             host_variables: vec![("WAKEDISK_ALLOW_CLEARTEXT_TOKENS".to_owned(), "true".to_owned())],
             store: StoreConfig::External(self.build_store_access(name)),
@@ -227,6 +230,9 @@ impl Campaign {
         stop: CancellationToken,
     ) -> Result<()> {
         let (mut cluster, mut rollout) = (self.build_cluster_config(name)?, None);
+        if !self.args.log_server_urls.is_empty() {
+            cluster.host_args = workload::complete_host_args(&cluster.host_args, &LOG_SERVER_HOST_ARGS);
+        }
         if let Some(previous_binary) = &self.args.previous_binary {
             ensure!(
                 load.operators == 0,
@@ -247,7 +253,7 @@ impl Campaign {
             seed: FxBuildHasher.hash_one((self.args.seed, name)),
             host_kills: self.host_kills.clone(),
         };
-        RecordStream::run_with(recorder, async |stream| machine.run(stream, stop).await).await
+        RecordStream::run_with(recorder, async |stream| Box::pin(machine.run(stream, stop)).await).await
     }
 
     async fn create_disks(&self) -> Result<()> {
@@ -264,7 +270,8 @@ impl Campaign {
     /// Reads every disk on a new host with an empty cache, and runs fsck.
     async fn read_back_disks(&self, stream: Arc<RecordStream>) -> Result<()> {
         let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[], false).await?;
-        let args = GuestArgs { bulk_percent: 0, protocols: vec![Protocol::Nbd], request_deadline: None };
+        let args =
+            GuestArgs { bulk_percent: 0, protocols: vec![Protocol::Nbd], write_through: false, request_deadline: None };
         let guests = Guests::new(host.clone(), stream.clone(), args);
         let disks = stream::iter(0..self.args.disks);
         disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
@@ -327,7 +334,7 @@ impl Campaign {
         self.create_disks().await?;
         let stop = CancellationToken::new();
         let inject_faults = RecordStream::run_with(&address, async |stream| {
-            self.inject_shared_faults(&stream, machine_names, schedule, server_faults, &stop).await
+            Box::pin(self.inject_shared_faults(&stream, machine_names, schedule, server_faults, &stop)).await
         });
         let wait_for_end = async {
             tokio::time::sleep(schedule.duration).await;
@@ -336,7 +343,7 @@ impl Campaign {
         };
         let run_campaign =
             async { tokio::try_join!(inject_faults, wait_for_end, run_machines(&address, stop.clone())) };
-        let read_back = RecordStream::run_with(&address, async |stream| self.read_back_disks(stream).await);
+        let read_back = RecordStream::run_with(&address, async |stream| Box::pin(self.read_back_disks(stream)).await);
         let result = async {
             recorder.record_during(run_campaign).await??;
             recorder.record_during(read_back).await?
@@ -410,7 +417,7 @@ pub async fn run(args: FaultsArgs) -> Result<Report> {
     };
     match &args.role {
         None => {
-            let run_campaign = async |directory| run_local_campaign(&args, directory).await;
+            let run_campaign = async |directory| Box::pin(run_local_campaign(&args, directory)).await;
             run_in_directory(args.common.dir.as_deref(), run_campaign).await
         }
         Some(Role::Record { listen, store_endpoint, machines, common, schedule }) => {

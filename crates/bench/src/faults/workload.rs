@@ -22,7 +22,7 @@ pub const DISK_SIZE: u64 = 64 << 30;
 /// The blocks that small writes go to. They lie in different manifest pages, and one range ends the disk.
 const SMALL_REGIONS: [Range<u64>; 3] =
     [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];
-/// Larger than the `--inline-limit` of [`complete_host_args`].
+/// Larger than the `--inline-limit` of [`DEFAULT_HOST_ARGS`].
 const BULK_REGION: Range<u64> = 4_000_000..4_001_536;
 /// The block counts of writes that become large inline records: too large to be resent, or to be copied, and above
 /// 4 MiB logged only while the host has bandwidth to spare.
@@ -34,10 +34,17 @@ const BULK_FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 const ZOMBIE_FLUSH_COUNT: usize = 20;
 const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Adds an `--inline-limit` that sends writes of all of `BULK_REGION` to packs, unless `host_args` has one.
-pub fn complete_host_args(host_args: &[String]) -> Vec<String> {
-    let has_limit = host_args.iter().any(|argument| argument.starts_with("--inline-limit"));
-    host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=5M".to_owned())).collect()
+/// It sends writes of all of `BULK_REGION` to packs.
+pub const DEFAULT_HOST_ARGS: [&str; 1] = ["--inline-limit=5M"];
+
+/// Adds those of `default_args`, written as `--NAME=VALUE`, whose flag `host_args` lacks.
+pub fn complete_host_args(host_args: &[String], default_args: &[&str]) -> Vec<String> {
+    let is_missing = |default: &&&str| host_args.iter().all(|arg| arg.split('=').next() != default.split('=').next());
+    host_args.iter().cloned().chain(default_args.iter().filter(is_missing).map(ToString::to_string)).collect()
+}
+
+pub fn has_bulk_region(disk: u32) -> bool {
+    disk.is_multiple_of(BULK_DISK_INTERVAL)
 }
 
 /// A recorded connection.
@@ -45,6 +52,8 @@ pub struct Connection {
     pub disk: u32,
     pub epoch: u64,
     pub client: Device,
+    /// Each write is also a flush. The guest then has one request in flight, which the kernel does not split.
+    pub is_write_through: bool,
     pub stream: Arc<RecordStream>,
     /// How long the first request that failed had waited.
     pub first_failure_duration: OnceLock<Duration>,
@@ -74,8 +83,16 @@ impl Connection {
     async fn send_request(&self, request: Request) -> Result<(), BlockError> {
         let id = self.stream.get_time();
         let entry = DiskEntry::RequestStart { epoch: self.epoch, id, request };
+        let is_write = matches!(request, Request::Write { .. } | Request::WriteZeroes { .. });
+        let flush_id = (self.is_write_through && is_write).then(|| self.stream.get_time());
+        if let Some(id) = flush_id {
+            self.stream.append(Entry::Disk(
+                self.disk,
+                DiskEntry::RequestStart { epoch: self.epoch, id, request: Request::Flush },
+            ));
+        }
         self.stream.append_and_wait(Entry::Disk(self.disk, entry)).await;
-        let start_time = self.stream.get_time();
+        let [start_time, write_end_time, flush_start_time] = [(); 3].map(|()| self.stream.get_time());
         let result = match request {
             Request::Write { first_block, block_count } => {
                 // Compression must leave a large record large.
@@ -91,9 +108,13 @@ impl Connection {
             }
             Request::Flush | Request::EmptyFlush => self.client.flush().await,
         };
-        let entry =
-            DiskEntry::RequestEnd { id, start_time, end_time: self.stream.get_time(), is_success: result.is_ok() };
-        self.stream.append(Entry::Disk(self.disk, entry));
+        let (end_time, is_success) = (self.stream.get_time(), result.is_ok());
+        let end_request = |id, start_time, end_time| {
+            self.stream.append(Entry::Disk(self.disk, DiskEntry::RequestEnd { id, start_time, end_time, is_success }));
+        };
+        // A write that is its own flush is recorded as one that completed at once, and a flush that took its time.
+        end_request(id, start_time, if flush_id.is_some() && is_success { write_end_time } else { end_time });
+        flush_id.inspect(|flush_id| end_request(*flush_id, flush_start_time, end_time));
         result.inspect_err(|_| self.record_failure(start_time))
     }
 
@@ -134,7 +155,7 @@ impl Connection {
     }
 
     fn has_bulk_region(&self) -> bool {
-        self.disk.is_multiple_of(BULK_DISK_INTERVAL)
+        has_bulk_region(self.disk)
     }
 
     fn list_regions(&self) -> impl Iterator<Item = Range<u64>> {
@@ -164,7 +185,8 @@ impl Connection {
                 _ => self.write_blocks(choose_small_blocks(1)).await?,
             }
         }
-        self.send_request(Request::Flush).await
+        // A flush would hide a write that a write-through file has not made durable.
+        if self.is_write_through { Ok(()) } else { self.send_request(Request::Flush).await }
     }
 
     async fn run_busy_step(&self) -> Result<(), BlockError> {
@@ -205,7 +227,8 @@ impl Connection {
         }
         let is_idle = random_bool(0.2);
         let is_bulk = self.has_bulk_region() && random_ratio(bulk_percent, 100);
-        let queue_count = if is_idle || is_bulk || random_bool(0.4) { 1 } else { random_range(2..=8) };
+        let queue_count =
+            if is_idle || is_bulk || self.is_write_through || random_bool(0.4) { 1 } else { random_range(2..=8) };
         let stop = stop.child_token();
         let run_queue = async |_| {
             let _stop_other_queues = stop.drop_guard_ref();

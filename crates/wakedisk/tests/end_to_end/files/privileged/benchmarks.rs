@@ -28,3 +28,15 @@ fn fault_campaign_on_files_finds_no_broken_promise() {
     assert_eq!(report["figures"]["read_back_disk_count"].as_f64(), Some(32.0), "{report}");
     assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
 }
+
+#[test]
+fn fault_campaign_on_write_through_files_finds_no_broken_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --protocols file --write-through --duration 20s --hosts 3 --disks 16 --guests 4 \
+                        --session-duration 5s --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    for name in ["fault_count", "file_session_count", "flush_after_write_count", "verified_block_count"] {
+        assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
+    }
+}
