@@ -36,7 +36,7 @@ All reads go to one key, and a store's partition allows 5,500 GETs/s for all hos
 |---|---|---|---|
 | Serial, for 3 s | 47 / 145 | 28 / 64 | 611 |
 | Serial, once the burst is spent | 47 / 145 | 39 / 102 | 150 |
-| 1,000/s beside 1,000 flushes/s with writes | 71 / 132 | FLEET2 |
+| 1,000/s beside 1,000 flushes/s with writes | 71 / 132 | 59 / 122 | 135, until commits could overdraw |
 
 Log stores keep their empty batch, which takes 10 ms. After 100 ms without an answer, the flush asks for a read too.
 

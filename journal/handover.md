@@ -71,3 +71,9 @@ kernel's side of the socket is not involved.
 - The cache is saved with a random nonce that only the successor is told. After an abandoned hand-over the old process
   keeps inserting, so no later process may trust that header.
 - Messages are CBOR with field names, because they cross releases.
+
+## A regression that was noise
+
+Three runs of `bench upgrade --disks 20` gave a median pause of 267 ms for a build of 0.5.0, against 225 for 0.4.0. Twelve runs of each, side
+by side on a busy machine, gave 262 ms (213 to 390) against 266 (206 to 349), and with a constant latency of 100 ms, 278 and 310 against 315 and 329.
+The pause is the sum of two or three uniform latencies, and a median of 20 disks varies by more than the difference. Compare it with many runs.
