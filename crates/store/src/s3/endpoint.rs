@@ -141,7 +141,7 @@ mod tests {
             ("data", "https://data.example/", true, "https://data.example"),
             ("data", "http://127.0.0.1:9000", true, "http://127.0.0.1:9000/data"),
             ("data", "http://127.0.0.1:9000/data", true, "http://127.0.0.1:9000/data"),
-            (LOG, "http://node0:9000", false, "http://node0:9000/log--az1--x-s3"),
+            (LOG, "http://store:9000", false, "http://store:9000/log--az1--x-s3"),
             (LOG, "https://s3express-az1.example", false, "https://log--az1--x-s3.s3express-az1.example"),
             (
                 LOG,
