@@ -1004,9 +1004,10 @@ class Checker:
             if event.get("is_busy"):
                 self.counts[f"busy fsck: {event['outcome']}"] += 1
                 for error in event["report"].get("problems", []):
-                    # fsck must report an emptied or silent log store.
-                    if "log store" not in error or not any(
-                        "zone" in fault["kind"] and fault["start"] < event["end"] for fault in self.by_type["fault"]
+                    # fsck must report an emptied or silent log store or log server.
+                    cause = "zone" if "log store" in error else "server_" if "server group" in error else None
+                    if not cause or not any(
+                        cause in fault["kind"] and fault["start"] < event["end"] for fault in self.by_type["fault"]
                     ):
                         self.add_violation(
                             "fsck_changes_too_fast" if "too fast" in error else "busy_fsck_error",

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 TOKEN = "checker-token"
+HOST_TOKEN_PREFIX = f"{TOKEN}-of-"
 BACKUP_TOKEN = "checker-backup-token"
 BUCKET = "wakedisk"
 SECRET_KEY = "wakedisk-secret"
@@ -285,13 +286,7 @@ class Host(Process):
         binary = os.path.abspath(os.environ["WAKEDISK_OLD_BINARY"]) if self.is_old_release else self.base_arguments[0]
         self.arguments = [binary, *self.base_arguments[1:], *self.cluster.common_flags, *self.log_flags]
         if not self.is_old_release:
-            token_path = self.cluster.temporary_directory / f"tokens-{self.name}.json"
-            tokens = [
-                {"name": "hosts", "token": self.token, "scope": "host"},
-                {"name": "backup", "token": BACKUP_TOKEN, "scope": "backup"},
-            ]
-            token_path.write_text(json.dumps(tokens, indent=1))
-            self.arguments += ["--token-file", str(token_path)]
+            self.arguments += ["--token-file", str(self.cluster.write_token_file(self.name, self.token))]
         self.environment.pop("WAKEDISK_TOKEN", None)
         self.environment |= {"WAKEDISK_TOKEN": self.token} if self.is_old_release else {}
         super().start()
@@ -366,10 +361,13 @@ class Cluster:
         for log_path in self.output_directory.glob("*.log"):
             log_path.unlink()
         self.zones: list[Zone] = []
+        self.log_servers: list[Any] = []
+        # These hosts send tokens of their own, by which the relays of the log servers tell them apart.
+        self.identified_host_names: list[str] = []
         self.common_flags: list[str] = []
         # Unix start time, end time and delay in seconds of each delayed_apply fault.
         self.write_delays: list[tuple[float, float, float]] = []
-        self.log_store_share = self.no_lease_share = self.file_share = 0.0
+        self.log_store_share = self.log_server_share = self.no_lease_share = self.file_share = 0.0
         self.temporary_directory, self.store_port = Path(tempfile.mkdtemp(prefix="wdc-")), allocate_port()
         address = f"127.0.0.1:{self.store_port}"
         if store_kind == "minio":
@@ -429,11 +427,21 @@ class Cluster:
             (delay for start, end, delay in self.write_delays if start <= modified_at <= end), default=0
         )
 
+    def write_token_file(self, process_name: str, shared_token: str) -> Path:
+        names = sorted(self.identified_host_names, key=lambda name: name != process_name)
+        tokens = [{"name": name, "token": HOST_TOKEN_PREFIX + name, "scope": "host"} for name in names] + [
+            {"name": "hosts", "token": shared_token, "scope": "host"},
+            {"name": "backup", "token": BACKUP_TOKEN, "scope": "backup"},
+        ]
+        path = self.temporary_directory / f"tokens-{process_name}.json"
+        path.write_text(json.dumps(tokens, indent=1))
+        return path
+
     def has_old_release(self) -> bool:
         return any(host.is_old_release for host in self.hosts)
 
     def choose_log_flags(self, host: Host, generator: random.Random) -> None:
-        """Draws host.log_flags from log_store_share and no_lease_share."""
+        """Draws host.log_flags from log_store_share, log_server_share and no_lease_share."""
         host.log_flags = ["--no-lease"] if generator.random() < self.no_lease_share else []
         for zone in self.zones if generator.random() < self.log_store_share else []:
             host.log_flags += [
@@ -442,6 +450,9 @@ class Cluster:
                 "--log-store-endpoint",
                 f"http://127.0.0.1:{zone.endpoint_port}",
             ]
+        if self.log_servers and generator.random() < self.log_server_share:
+            # A host refuses --no-lease beside log servers.
+            host.log_flags = ["--log-server", ",".join(server.url for server in self.log_servers)]
 
     async def add_host(
         self, name, flags=(), store_url=f"s3://{BUCKET}/cluster", token=TOKEN, is_old_release=False, seed=0
@@ -499,6 +510,11 @@ class Cluster:
         return result.get("kind", "cli_failure"), result
 
     def stop(self):
+        # Otherwise a host could take over one whose exit is awaited.
+        for host in self.hosts:
+            host.send_signal(signal.SIGKILL)
+        for server in self.log_servers:
+            server.stop()
         for process in [*self.hosts, *(host.proxy for host in self.hosts if host.proxy), *self.zones, self.store]:
             process.kill()
         # The hosts' mount services have become children of this process. Their exit ends the file guests' requests.

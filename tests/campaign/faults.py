@@ -58,7 +58,7 @@ STORE_WEIGHTS = {
     "dev-store": {"throttle": 1.5, "store_errors": 1.5, "store_pause": 0.7, "store_kill": 1},
     "minio": {"store_pause": 1, "store_kill": 1},
 }
-NEGATIVE_CONTROLS = ("store_data_loss", "zone_records_lost")
+NEGATIVE_CONTROLS = ("store_data_loss", "zone_records_lost", "server_records_lost", "servers_rolled_back")
 MAX_FAULTED_HOSTS = 3
 OLD_VERSION = "0.4.0"
 
@@ -78,6 +78,8 @@ class FaultInjector:
         self.weights |= {kind: 1 for kind in selected_kinds or [] if kind in NEGATIVE_CONTROLS}
         assert set(selected_kinds or []) <= set(self.weights), f"unknown kinds in selected_kinds={selected_kinds}"
         self.is_store_faulted, self.evacuation_scale = False, evacuation_scale
+        # No further fault begins while this is set.
+        self.is_paused = False
         self.cache_archive_lock, self.replaced_cache_count = threading.Lock(), 0
 
     def record_fault(self, kind, host, start, **fields):
@@ -644,7 +646,8 @@ class FaultInjector:
         await asyncio.sleep(5)
         while get_time() < end_time - 15:
             kind = self.generator.choices(list(self.weights), list(self.weights.values()))[0]
-            tasks.append(asyncio.create_task(self.inject_fault(kind, random.Random(self.generator.random()))))
+            generator = random.Random(self.generator.random())
+            tasks += [] if self.is_paused else [asyncio.create_task(self.inject_fault(kind, generator))]
             await asyncio.sleep(self.generator.uniform(1, 6))
             self.restart_exited_hosts()
         await asyncio.gather(*tasks)

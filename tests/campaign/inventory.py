@@ -18,6 +18,8 @@ class Descriptor:
     is_recovered: bool
     host_name: str
     members_by_group: dict[int, list[int]]
+    server_urls_by_group: dict[int, list[str]]
+    bucket_id: int
 
 
 def decode_varint(data: bytes, offset: int) -> tuple[int, int]:
@@ -79,7 +81,12 @@ async def read_descriptors(cluster: Cluster) -> dict[str, Descriptor]:
             fields = decode_section(data)
             assert fields, f"log_id={log_id}: unsupported section version={data[0]} codec={data[1]}"
             groups = {(group[1] or [0])[0]: list(group[2][0]) for group in map(decode_message, fields[21])}
-            descriptors[log_id] = Descriptor(bool(fields[5]), fields[9][0].decode(), groups)
+            server_groups = {
+                (group[1] or [0])[0]: [decode_message(member)[1][0].decode() for member in group[2]]
+                for group in map(decode_message, fields[45])
+            }
+            bucket_id = int.from_bytes(b"".join(fields[47]), "big")
+            descriptors[log_id] = Descriptor(bool(fields[5]), fields[9][0].decode(), groups, server_groups, bucket_id)
     return descriptors
 
 

@@ -15,10 +15,12 @@ from pathlib import Path
 
 import checker
 import inventory
+import log_servers
 import self_test
 from backup import BackupClient
 from cluster import SECRET_KEY, TOKEN, WALL_CLOCK_ORIGIN, Cluster, get_time
 from faults import FaultInjector
+from server_faults import ServerFaultInjector
 from workload import DELETE_RETENTION, DiskClient, History, ScatteredDiskClient, Session
 from zonal_faults import ZonalFaultInjector
 
@@ -35,6 +37,10 @@ COVERAGE_METRICS = [
     "flush_record_bytes_total",
     "flush_block_bytes_total",
     "log_store_fallback_records_total",
+    "log_server_batches_total",
+    "log_server_checks_total",
+    "log_server_fallback_records_total",
+    "log_server_failures_total",
     "interim_checkpoints_total",
     "reattachments_total",
 ]
@@ -44,6 +50,9 @@ COVERAGE_MESSAGES = [
     "the takeover waits for unreachable log stores",
     "the takeover does without one log store",
     "flushes go to the main bucket until this log store works",
+    "opening a group of log servers",
+    "the takeover waits for log servers",
+    "a log server failed during the takeover, which starts again",
     "opening lanes in the log stores",
     "reading the log again for disks that did not fit",
     "a forced wake has taken the released disk",
@@ -143,12 +152,16 @@ def record_host_logs(cluster, history):
             ):
                 takeover, key = takeovers[fields["log"]], "start" if message == "recovering log" else "end"
                 takeover.update({"host": fields["host"], key: min(time, takeover.get(key, time))})
-            elif "heartbeat is unchanged" in message:
+            elif "heartbeat is unchanged" in message or message.startswith("taking over a host without heartbeats"):
                 history.record("missed_heartbeat", host=fields["host"], end=time)
             elif TOKEN in str(fields) or SECRET_KEY in str(fields):
                 history.record("secret_in_log", host=host.name, end=time, message=message)
             elif "panicked" in str(fields) or "the engine stopped" in str(fields):
                 history.record("panic", host=host.name, end=time, message=str(fields)[:2000])
+    for server in cluster.log_servers:
+        text = server.log_path.read_text(errors="replace")
+        if "panicked" in text or TOKEN in text:
+            history.record("panic" if "panicked" in text else "secret_in_log", host=server.name, message=text[-2000:])
     history.record("metrics", totals={f"log: {message}": message_counts[message] for message in COVERAGE_MESSAGES})
     for log_id, takeover in takeovers.items():
         history.record("takeover", log=log_id, **({"start": takeover.get("end"), "end": get_time()} | takeover))
@@ -221,6 +234,7 @@ async def list_unusable_log_stores(cluster: Cluster) -> list[str]:
         ]
         + [zone.bucket for zone in await inventory.find_degraded_zones(cluster)]
         + await inventory.list_incomplete_groups(cluster)
+        + await log_servers.list_incomplete_groups(cluster)
     )
 
 
@@ -234,13 +248,16 @@ async def purge_and_list_garbage(cluster: Cluster) -> list[str]:
 
     await asyncio.gather(*(purge_disk(disk["name"]) for disk in (await host.call_api("GET", "/v1/disks"))[1]["disks"]))
     await cluster.run_cli(host, "gc", timeout=60)
-    return (await inventory.list_garbage(cluster))[0]
+    return (await inventory.list_garbage(cluster))[0] + await log_servers.list_leaked_streams(cluster)
 
 
 async def run_workload(cluster, history, backup, arguments):
     await cluster.start_store()
     if arguments.log_store_share:
         await cluster.start_zones(arguments.log_store_share)
+    if arguments.log_server_share:
+        cluster.identified_host_names = [f"host-{index}" for index in range(arguments.host_count)]
+        await log_servers.start_log_servers(cluster, arguments.log_server_count, arguments.log_server_share)
     cluster.no_lease_share, cluster.common_flags = (
         arguments.no_lease_share,
         ["--delete-retention", f"{DELETE_RETENTION}s"],
@@ -275,7 +292,7 @@ async def run_workload(cluster, history, backup, arguments):
         for index in range(arguments.scattered_disk_count)
     ]
     clients += scattered_clients
-    injector = (ZonalFaultInjector if cluster.zones else FaultInjector)(
+    injector = (ZonalFaultInjector if cluster.zones else ServerFaultInjector if cluster.log_servers else FaultInjector)(
         cluster, history, clients, arguments.seed, arguments.faults, arguments.evacuation_scale
     )
     tasks = [sample_runs(cluster, history, client, end_time) for client in scattered_clients] + [
@@ -373,6 +390,13 @@ def main():
         help="probability that a host starts with log stores; above 0 adds zone faults",
     )
     parser.add_argument(
+        "--log-server-share",
+        type=float,
+        default=0,
+        help="probability that a host starts with log servers; above 0 adds their faults",
+    )
+    parser.add_argument("--log-server-count", type=int, default=3, help="log servers, in three zones")
+    parser.add_argument(
         "--no-lease-share", type=float, default=0, help="probability that a host starts with --no-lease"
     )
     parser.add_argument(
@@ -401,6 +425,8 @@ def main():
     parser.add_argument("--latency", help="dev-store's latency, such as 1ms..20ms (default: the standard profile)")
     parser.add_argument("--output-directory", help="default: results/STORE-PROFILE-SEED")
     arguments = parser.parse_args()
+    if arguments.log_server_share and (arguments.log_store_share or arguments.upgrade):
+        parser.error("--log-server-share excludes --log-store-share and --upgrade")
     arguments.output_directory = (
         arguments.output_directory or f"results/{arguments.store}-{arguments.profile}-{arguments.seed}"
     )

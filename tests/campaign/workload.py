@@ -99,6 +99,8 @@ class Session:
         self.previous_connection = None
         self.has_failed = self.is_stopping = self.is_closed = self.is_dirty = False
         self.flush_tasks, self.guest_task, self.write_count = set(), None, 0
+        # Until commit_end_time, a fault makes the guest alternate writes and flushes, which it counts.
+        self.commit_end_time = self.commit_count = 0
         self.file_path, self.is_write_through = attachment.get("file_path"), False
 
     async def get_connection(self):
@@ -286,6 +288,11 @@ class Session:
         if generator.random() < 0.15:
             profile_names = ["read_only", "silent"]
         while not (self.has_failed or self.is_stopping):
+            if get_time() < self.commit_end_time:
+                await self.send_request("write", *self.choose_range("journal"))
+                self.commit_count += bool(await self.send_request("flush"))
+                await asyncio.sleep(0.005)
+                continue
             if get_time() > profile_end:
                 if profile_end and generator.random() < 0.3:
                     await self.disconnect_temporarily()
@@ -322,11 +329,12 @@ class Session:
             await asyncio.sleep({"large": 1.2, "empty_flush": 0.05}.get(kind, generator.uniform(0, 0.02)))
 
     async def run_zombie(self):
-        """Keeps flushing on a superseded attachment until it fails or stays disconnected."""
+        """Keeps flushing and reading on a superseded attachment until it fails or stays disconnected."""
         deadline = get_time() + ZOMBIE_DURATION
         for index in itertools.count():
             if index < 3 or index % 8 == 0:
                 self.start_flush()
+                self.start_request("read", *self.choose_range("journal"))
             await asyncio.sleep(0.25)
             is_disconnected = self.disconnected_at is not None and get_time() > self.disconnected_at + 8
             if get_time() > deadline or is_disconnected or self.has_failed and index >= 3 or self.is_closed:
