@@ -6,9 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -16,7 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Descriptor, MAX_INLINE_SIZE, MemoryBudget};
+use wakedisk_export::{Descriptor, InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
 
 use crate::connection::Connection;
 use crate::file::{DeviceFile, Opens, PendingRequest};
@@ -139,7 +137,7 @@ impl Drop for Server {
 #[derive(Default)]
 struct InFlight {
     /// Each sends its reply, and yields its part of `byte_count`.
-    requests: FuturesUnordered<BoxFuture<'static, usize>>,
+    requests: InFlightRequests<usize>,
     byte_count: usize,
     budget: MemoryBudget,
 }
@@ -173,7 +171,7 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
         let readiness = tokio::select! {
             biased;
             () = &mut cancelled => break,
-            Some(byte_count) = in_flight.requests.next() => {
+            Some(byte_count) = in_flight.requests.wait_for_next() => {
                 in_flight.byte_count -= byte_count;
                 continue;
             }
@@ -192,7 +190,7 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
             }
         }
     }
-    while in_flight.requests.next().await.is_some() {}
+    while in_flight.requests.wait_for_next().await.is_some() {}
 }
 
 /// Starts requests while `in_flight` has capacity. Fails with `WouldBlock` if no further one is queued.

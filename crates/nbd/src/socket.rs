@@ -3,13 +3,19 @@
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use futures::FutureExt;
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// The requested `SO_SNDBUF`. The kernel caps it at `net.core.wmem_max`.
 const SEND_BUFFER_SIZE: usize = 2 << 20;
+const MAX_SMALL_SEND_SIZE: usize = 1 << 10;
+const SEND_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// Lets a Unix socket carry large payloads with fewer context switches. TCP tunes its buffer by itself.
 pub fn enlarge_send_buffer(socket: impl AsFd) -> io::Result<()> {
@@ -17,14 +23,19 @@ pub fn enlarge_send_buffer(socket: impl AsFd) -> io::Result<()> {
 }
 
 pub struct Socket {
+    /// Registered only for input. A Unix socket reports that it is writable whenever the peer reads from it, which would
+    /// wake a thread after every reply.
     descriptor: AsyncFd<OwnedFd>,
+    /// A duplicate that is registered for output, from a send that would block until a small one succeeds.
+    blocked_output: Mutex<Option<AsyncFd<OwnedFd>>>,
 }
 
 impl Socket {
     /// `descriptor` must be non-blocking.
     pub fn new(descriptor: impl Into<OwnedFd>) -> io::Result<Self> {
         // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
-        Ok(Self { descriptor: unsafe { AsyncFd::register(descriptor.into()) }? })
+        let descriptor = unsafe { AsyncFd::register_with_interest(descriptor.into(), Interest::READABLE) }?;
+        Ok(Self { descriptor, blocked_output: Mutex::new(None) })
     }
 
     /// Appends at least one byte to `buffer`, growing it to at most `capacity`. It allocates only when the socket is
@@ -64,18 +75,42 @@ impl Socket {
     }
 
     pub fn poll_send(&self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let mut blocked_output = self.blocked_output.lock();
         loop {
-            let mut guard = ready!(self.descriptor.poll_write_ready(context))?;
-            match rustix::net::sendmsg(
+            let guard = match &*blocked_output {
+                Some(output) => Some(ready!(output.poll_write_ready(context))?),
+                None => None,
+            };
+            let result = rustix::net::sendmsg(
                 &self.descriptor,
                 slices,
                 &mut SendAncillaryBuffer::default(),
                 SendFlags::NOSIGNAL,
-            ) {
-                Err(Errno::AGAIN) => guard.clear_ready(),
-                result => return Poll::Ready(Ok(result?)),
+            );
+            match (result, guard) {
+                (Err(Errno::AGAIN), Some(mut guard)) => guard.clear_ready(),
+                (Err(Errno::AGAIN), None) => *blocked_output = Some(ready!(self.poll_register_output(context))),
+                (result, _) => {
+                    blocked_output
+                        .take_if(|_| slices.iter().map(|slice| slice.len()).sum::<usize>() <= MAX_SMALL_SEND_SIZE);
+                    return Poll::Ready(Ok(result?));
+                }
             }
         }
+    }
+
+    /// A shortage of descriptors must not end a guest's connection, so the task is then woken to send again.
+    fn poll_register_output(&self, context: &mut Context) -> Poll<AsyncFd<OwnedFd>> {
+        // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+        let register = |duplicate| Ok(unsafe { AsyncFd::register_with_interest(duplicate, Interest::WRITABLE) }?);
+        self.descriptor.get_ref().try_clone().and_then(register).map_or_else(
+            |_| {
+                let waker = context.waker().clone();
+                tokio::spawn(tokio::time::sleep(SEND_RETRY_DELAY).map(|()| waker.wake()));
+                Poll::Pending
+            },
+            Poll::Ready,
+        )
     }
 
     pub async fn wait_for_hang_up(&self) {

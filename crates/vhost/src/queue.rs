@@ -13,16 +13,14 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio_util::sync::CancellationToken;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestMemoryMmap;
-use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget};
+use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
 
 use crate::memory_fault::{MemoryFault, RegionGuard};
 use crate::request::{Disk, Failure, Operation, Request, execute_operation};
@@ -62,7 +60,7 @@ struct Completion {
 
 struct Worker {
     setup: QueueSetup,
-    in_flight: FuturesUnordered<BoxFuture<'static, Completion>>,
+    in_flight: InFlightRequests<Completion>,
     /// Holds the data of inline requests while the queue is busy.
     buffer: Vec<u8>,
     has_unsignaled_completions: bool,
@@ -87,7 +85,7 @@ enum Progress {
 pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
     let mut worker = Worker {
         setup,
-        in_flight: FuturesUnordered::new(),
+        in_flight: InFlightRequests::default(),
         buffer: Vec::new(),
         has_unsignaled_completions: false,
         sequence_number: 0,
@@ -99,7 +97,7 @@ pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
         let error = worker.setup.memory_fault.check_accesses().err().unwrap_or(error);
         tracing::warn!(%error, "stopped a virtqueue until the guest resets the device");
     }
-    while let Some(completion) = worker.in_flight.next().await {
+    while let Some(completion) = worker.in_flight.wait_for_next().await {
         // The drain must continue even if the rings are corrupt.
         let _ = worker.finish_request(completion).and_then(|()| worker.signal_guest());
     }
@@ -133,9 +131,7 @@ impl Worker {
         while now - start < TIME_SLICE {
             let (progress, started_count) = self.start_batch()?;
             let in_flight_count = self.in_flight.len();
-            while !self.in_flight.is_empty()
-                && let Poll::Ready(Some(completion)) = self.in_flight.poll_next_unpin(context)
-            {
+            while let Poll::Ready(Some(completion)) = self.in_flight.poll_next(context) {
                 self.finish_request(completion)?;
             }
             self.signal_guest()?;

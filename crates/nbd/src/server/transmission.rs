@@ -10,13 +10,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
-use wakedisk_export::{MAX_INLINE_SIZE, MemoryBudget, Shutdown, is_peer_closed};
+use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, Shutdown, is_peer_closed};
 
 use super::handshake::Options;
 use super::reply::{Failure, Reply, put_reply, try_put_read};
@@ -66,7 +64,7 @@ pub async fn serve_requests(
         input: InputBuffer::from_unread(input),
         output: OutputQueue::default(),
         partial_write: None,
-        in_flight: FuturesUnordered::new(),
+        in_flight: InFlightRequests::default(),
         request_bytes: 0,
         budget: MemoryBudget::default(),
         cancellation: CancellationToken::new(),
@@ -110,7 +108,7 @@ struct Connection<'a> {
     output: OutputQueue,
     /// An admitted large write whose payload is still arriving.
     partial_write: Option<(Request, Vec<u8>)>,
-    in_flight: FuturesUnordered<BoxFuture<'static, (Request, Reply)>>,
+    in_flight: InFlightRequests<(Request, Reply)>,
     /// The memory of `in_flight`.
     request_bytes: usize,
     budget: MemoryBudget,
@@ -188,7 +186,7 @@ impl Connection<'_> {
     /// Answers the completed requests. Returns whether a request completed or bytes were sent.
     fn send_replies(&mut self, context: &mut Context) -> io::Result<bool> {
         let in_flight_count = self.in_flight.len();
-        while let Poll::Ready(Some((request, reply))) = self.in_flight.poll_next_unpin(context) {
+        while let Poll::Ready(Some((request, reply))) = self.in_flight.poll_next(context) {
             self.request_bytes -= get_request_bytes(&request);
             put_reply(&mut self.output, self.options, &request, reply);
         }
