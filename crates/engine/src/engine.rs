@@ -90,6 +90,7 @@ impl Engine {
             .await
             .map_err(|error| EngineError::Store(error.to_string()))?;
         config.adapt_to_store(capabilities);
+        config.adapt_to_log_servers();
         let engine = Self::start_components(Arc::new(config), dependencies, capabilities).await?;
         engine.wait_for_log().await;
         // A finalization that began before this host's log was listed does not wait for it.

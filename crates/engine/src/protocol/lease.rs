@@ -1,6 +1,6 @@
 //! The leases, which let a host rely on its ownership without a request. All times are on the local boot clock.
 //!
-//! The *heartbeat lease* starts with a swap of the `Active` descriptor, and validates writes to log stores. The shorter
+//! The *heartbeat lease* starts with a swap of the `Active` descriptor, and validates writes to the fast tier. The shorter
 //! *commit lease* also starts with each commit. Reads and writes to the main bucket need both, so a recoverer waits out
 //! either.
 

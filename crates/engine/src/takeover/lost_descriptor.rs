@@ -22,8 +22,10 @@ impl Recoverer {
             floors.resize(floors.len().max(id.lane + 1), 0);
             floors[id.lane] = id.slot;
         }
-        // The log's host had the default lease, or none.
-        let defaults = open_log(&EngineConfig::default(), self.environment.generate_random(), HostStatus::default());
+        // The log's host had the default lease or none, or else log servers like this host.
+        let lease_duration = self.config.lease_duration.max(EngineConfig::default().lease_duration);
+        let config = EngineConfig { lease_duration, ..EngineConfig::default() };
+        let defaults = open_log(&config, self.environment.generate_random(), HostStatus::default());
         let descriptor = LogDescriptor {
             state: LogState::Sealing,
             floors,

@@ -42,8 +42,9 @@ impl LogDestination for ServerLog {
 
 impl FastTier for ServerLog {
     fn admit_record(&self, log: &Log, byte_count: usize, is_large: bool, _disk_bytes: f64) -> Admission {
-        // A record crosses the link once for each member.
-        if is_large && (byte_count > MAX_RECORD_BYTES || log.uploads.is_link_full()) {
+        // A record crosses the link once for each member. Uploads that hang in an outage do not use it.
+        let is_link_full = || log.uploads.is_link_full() && log.get_healthy_since().is_some();
+        if is_large && (byte_count > MAX_RECORD_BYTES || is_link_full()) {
             log.counters.server_spilled_record_count.fetch_add(1, Relaxed);
             Admission::Spilled
         } else if self.state.lock().is_writable(is_large) && log.has_valid_lease() {

@@ -219,3 +219,43 @@ async fn truncates_a_stream_only_up_to_a_published_floor() {
     release_requests(&heartbeats).await;
     assert_eq!(list_floors(), [scenario.get_descriptor().server_groups[0].floor; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn carries_guests_through_an_outage_of_a_minute_and_then_stalls() {
+    let mut scenario = start_scenario().await;
+    for (outage_seconds, is_stall_expected) in [(60, false), (70, true)] {
+        scenario.holder.cut_off_store();
+        for second in 0..outage_seconds {
+            if second == 30 {
+                scenario.get_server(0).restart();
+            }
+            if second < 60 {
+                scenario.write_blocks([second]).await;
+                let requests = async { (try_flush(&scenario.disk).await, try_read(&scenario.other_disk).await) };
+                assert_eq!(timeout(Duration::from_millis(10), requests).await, Ok((true, true)), "second={second}");
+            }
+            sleep_seconds(1).await;
+        }
+        if is_stall_expected {
+            assert_no_answer(&scenario.disk).await;
+        }
+        set_script(&scenario.holder, []);
+        for _ in 0..if is_stall_expected { 0 } else { 100 } {
+            timeout(Duration::from_millis(10), scenario.write_and_flush([0])).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+    scenario.write_and_flush([1]).await;
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_that_is_cut_off_from_the_bucket_is_fenced_by_its_servers() {
+    let mut scenario = start_scenario().await;
+    scenario.holder.cut_off_store();
+    sleep_seconds(20).await;
+    scenario.write_and_flush([0]).await;
+    let disk = timeout(Duration::from_secs(3), start_forced_wake(&scenario.peer, "disk")).await.unwrap();
+    assert_no_answer(&scenario.disk).await;
+    scenario.image.assert_equal(&disk).await;
+}
