@@ -21,8 +21,6 @@ use crate::pacing::commit::MAX_NEW_BYTES;
 
 /// The unit of all timeouts of requests, which therefore need no timers of their own.
 const TICK: Duration = Duration::from_millis(50);
-/// For small and for large batches each. Records that arrive meanwhile share the next batch.
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
 const MAX_SMALL_BATCH_BYTES: usize = 256 << 10;
 
 /// A request that is registered, and not yet encoded.
@@ -155,14 +153,8 @@ impl ServerLog {
 
 fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large: bool) -> Option<Transmission> {
     let route = Route { destination: Destination::FastTier, is_large };
-    let (kind, max_bytes) = if is_large {
-        (RequestKind::LargeBatch, MAX_NEW_BYTES)
-    } else {
-        (RequestKind::SmallBatch, MAX_SMALL_BATCH_BYTES)
-    };
-    if queue.count_waiting_records(route.destination, is_large) == 0
-        || state.count_requests(kind) >= MAX_BATCHES_IN_FLIGHT
-    {
+    let max_bytes = if is_large { MAX_NEW_BYTES } else { MAX_SMALL_BATCH_BYTES };
+    if queue.count_waiting_records(route.destination, is_large) == 0 || !state.try_admit_batch(is_large) {
         return None;
     }
     let sequences = Vec::from_iter(queue.list_new_records(route, max_bytes).iter().map(|record| record.sequence));
@@ -179,7 +171,7 @@ fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large
 /// Empty flushes share the next batch if records wait for it, and otherwise one check at a time.
 fn take_check(log: &Log, queue: &mut LogQueue, state: &mut ServerState) -> Option<Transmission> {
     let is_batch_imminent = queue.count_waiting_records(Destination::FastTier, false) > 0
-        && state.count_requests(RequestKind::SmallBatch) >= MAX_BATCHES_IN_FLIGHT;
+        && state.count_requests(RequestKind::SmallBatch) > 0;
     if is_batch_imminent || state.count_requests(RequestKind::Check) > 0 || !queue.take_empty_batch_request() {
         return None;
     }

@@ -11,10 +11,16 @@ use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, StreamIncarnation};
 use super::group::Group;
 use crate::log::confirmations::RequestNumber;
 use crate::log::queue::{Batch, Sequence};
+use crate::util::token_bucket::TokenBucket;
 
 /// A request is overdue once it has seen this many ticks, and one more for each `BYTES_PER_TICK`.
 const OVERDUE_TICK_COUNT: usize = 3;
 const BYTES_PER_TICK: usize = 4 << 20;
+const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 16;
+const MAX_LARGE_BATCHES_IN_FLIGHT: usize = 2;
+/// A batch costs six system calls, so this bounds the CPU time of a busy host, whose records then share batches.
+const PIPELINED_BATCHES_PER_SECOND: f64 = 4000.0;
+const MAX_PIPELINED_BURST: f64 = 4.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RequestKind {
@@ -63,6 +69,14 @@ pub(super) struct UnusedStream {
     pub group_number: u32,
 }
 
+struct PipeliningBudget(TokenBucket);
+
+impl Default for PipeliningBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(PIPELINED_BATCHES_PER_SECOND, MAX_PIPELINED_BURST))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ServerState {
     /// The groups that the next heartbeat publishes, oldest first.
@@ -74,6 +88,7 @@ pub(super) struct ServerState {
     requests: Vec<PendingRequest>,
     /// When a group last stopped getting records.
     retired_at: Option<Instant>,
+    pipelining_budget: PipeliningBudget,
     /// No group is proposed any more.
     is_closed: bool,
 }
@@ -97,6 +112,15 @@ impl ServerState {
 
     pub fn count_requests(&self, kind: RequestKind) -> usize {
         self.iter_active_requests().filter(|request| request.kind == kind).count()
+    }
+
+    /// Returns whether a batch may be sent now. If not, one is in flight, so no timer is needed to try again.
+    pub fn try_admit_batch(&mut self, is_large: bool) -> bool {
+        if is_large {
+            return self.count_requests(RequestKind::LargeBatch) < MAX_LARGE_BATCHES_IN_FLIGHT;
+        }
+        let count = self.count_requests(RequestKind::SmallBatch);
+        count == 0 || count < MAX_SMALL_BATCHES_IN_FLIGHT && self.pipelining_budget.0.try_take(1.0).is_ok()
     }
 
     /// Returns whether there is an active group that answers in time.
