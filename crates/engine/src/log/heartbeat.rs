@@ -53,7 +53,7 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
     let status = writer.get_host_status();
     let mut queue = log.queue.lock();
     let oldest_needed = queue.release_checkpointed();
-    let descriptor = protocol::descriptor::renew_lease(current, current.floors.clone(), status);
+    let descriptor = protocol::descriptor::renew_lease(current, status);
     let descriptor = log
         .iter_destinations()
         .fold(descriptor, |descriptor, destination| destination.prepare_heartbeat(descriptor, oldest_needed));

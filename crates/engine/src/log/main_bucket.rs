@@ -47,7 +47,7 @@ impl LogDestination for MainBucket {
         let mut lanes = self.lanes.lock();
         lanes.replace_stuck_lanes();
         let floors = lanes.raise_floors(oldest_needed);
-        protocol::descriptor::publish_main_ends(LogDescriptor { floors, ..descriptor }, lanes.iter_ends().collect())
+        protocol::descriptor::publish_main_lanes(descriptor, floors, lanes.iter_ends().collect())
     }
 
     fn record_heartbeat(&self, _: &Log, _: &LogDescriptor, descriptor: &LogDescriptor) {

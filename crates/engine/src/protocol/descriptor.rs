@@ -61,11 +61,11 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
     }
 }
 
-/// A heartbeat. Rules `RenewLeaseOnlyActive`, `TruncateOnlyActive` and `TruncateOnlyCheckpointed`.
-pub(crate) fn renew_lease(current: &LogDescriptor, floors: Vec<u64>, status: HostStatus) -> LogDescriptor {
+/// A heartbeat. Rule `RenewLeaseOnlyActive`.
+pub(crate) fn renew_lease(current: &LogDescriptor, status: HostStatus) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log has heartbeats");
     let HostStatus { awake_disk_count, is_draining, features } = status;
-    LogDescriptor { floors, awake_disk_count, is_draining, features, ..current.clone() }
+    LogDescriptor { awake_disk_count, is_draining, features, ..current.clone() }
 }
 
 /// Part of a heartbeat. Rules `RaiseZonalFloorsOnlyWhileActive` and `DropOnlyCheckpointedGroups`.
@@ -82,10 +82,10 @@ pub(crate) fn publish_server_groups(current: LogDescriptor, server_groups: Vec<S
     LogDescriptor { server_groups, next_server_group_number, ..current }
 }
 
-/// Part of a heartbeat. Rule `CheckMainEnds`.
-pub(crate) fn publish_main_ends(current: LogDescriptor, ends: Vec<u64>) -> LogDescriptor {
-    assert_eq!(current.state, LogState::Active, "only an active log changes the ends of its main lanes");
-    LogDescriptor { ends, ..current }
+/// Part of a heartbeat. Rules `TruncateOnlyActive`, `TruncateOnlyCheckpointed` and `CheckMainEnds`.
+pub(crate) fn publish_main_lanes(current: LogDescriptor, floors: Vec<u64>, ends: Vec<u64>) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log changes its main lanes");
+    LogDescriptor { floors, ends, ..current }
 }
 
 /// Part of a heartbeat. Rule `TruncateOnlyPublishedTables`.
@@ -218,8 +218,7 @@ mod tests {
         let active = open_log(&config, 0, HostStatus::default());
         assert_eq!(active.lease_milliseconds, 2);
         let truncated = renew_lease(
-            &active,
-            vec![3],
+            &publish_main_lanes(active.clone(), vec![3], Vec::new()),
             HostStatus { awake_disk_count: 1, is_draining: true, features: Features::all() },
         );
         let sealing = claim_recovery(&truncated, Some(1.into()), Claim::default());
