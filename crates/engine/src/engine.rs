@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
 use wakedisk_log_protocol::LogServerConnector;
-use wakedisk_store::{Backend, Capabilities, Environment, Method, Store, probe_store};
+use wakedisk_store::{Backend, Capabilities, Class, ETag, Environment, Method, Store, probe_store};
 
 use crate::bucket::{
-    Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, IndexWriter, LogServers, LogStore, LogStoreConnector,
-    LogStores, SlotStore,
+    DeleteError, Deleter, DescriptorStore, FormatGate, GcQueue, HeadIndex, HeadStore, IndexWriter, KeyGroup,
+    LogServers, LogStore, LogStoreConnector, LogStores, Precondition, SlotStore,
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
@@ -31,6 +31,7 @@ use crate::log::{LogCleaner, LogWriter, OwnLogs, ServerPool, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
 use crate::pacing::checkpoints::CheckpointBudget;
+use crate::pacing::gc_rate::GcPriority;
 use crate::pacing::hedging::HedgeBudget;
 use crate::pacing::window::Window;
 use crate::packs::PackStore;
@@ -121,6 +122,7 @@ impl Engine {
             store.clone(),
             gate.clone(),
             IndexWriter::new(store.clone(), gate.clone(), hedges.clone(), environment.clone()),
+            GcQueue::new(&config.gc, store.clone(), environment.clone()),
             hedges.clone(),
             environment.clone(),
             config.index.page_snapshot_count,
@@ -237,6 +239,8 @@ impl Engine {
             descriptors: descriptors.clone(),
             packs: packs.clone(),
             logs: logs.clone(),
+            queue: heads.gc_queue.clone(),
+            supervisor: supervisor.clone(),
             state: GcState::new(&config.gc),
         });
         let fsck = Fsck {
@@ -266,7 +270,7 @@ impl Engine {
             disks: disks.clone(),
         };
         supervisor.spawn_service("holder sweep", holder_sweep.run());
-        start_collector(&collector, &supervisor);
+        start_collector(&collector);
         for store in own_log_stores.iter().map(|log_store| log_store.store.clone()).chain([store.clone()]) {
             supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
         }
@@ -324,6 +328,7 @@ impl Engine {
         let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
         _ = tokio::join!(save_cache, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
+        _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.collector.store_pending_work()).await;
         self.supervisor.stop_tasks();
         results.into_iter().try_for_each(|result| result.map(drop))
     }
@@ -346,6 +351,14 @@ impl Engine {
     /// For objects that the engine does not know, so that their requests share its limits and its health.
     pub fn store(&self) -> &Arc<Store> {
         &self.store
+    }
+
+    /// Deletes such objects at `keys`, for as long as the one at `required_key` has the version `etag`. Fails with
+    /// [`EngineError::Conflict`] once it has not.
+    pub async fn delete_objects_if(&self, keys: &[String], required_key: String, etag: ETag) -> Result<()> {
+        let group = KeyGroup { keys, preconditions: &[Precondition::require_etag(required_key, etag)] };
+        let result = self.collector.deleter.try_delete_keys(Class::Gc.into(), GcPriority::Sleeping, group).await;
+        result.map_err(DeleteError::into_engine_error)
     }
 
     /// Returns why requests wait for the store, if they do.

@@ -32,6 +32,10 @@ pub struct GcEntry {
     pub pin: Option<PinId>,
     /// If set, the entry applies only to a live head in this epoch that has no holder. Any other has its own entry.
     pub epoch: Option<u64>,
+    /// If set, the entry applies only to a head without a holder whose next snapshot expires at this Unix second.
+    pub expires_at: Option<u64>,
+    /// If set, the entry stands for the heads that still name this log, which its recovery had no reason to swap.
+    pub recovered_log: Option<LogId>,
     pub timers: Vec<GcTimer>,
     /// The examinations in a row that have failed or were preempted.
     pub failure_count: u32,

@@ -12,7 +12,7 @@ const RETENTION: u8 = 2;
 const MAX_STEP: u8 = 1;
 /// The most time between the computation of a clock version and its landing that the next version counts.
 const MAX_CREDIT: u8 = 1;
-const MAX_CLOCK_VALUE: u8 = 5;
+const MAX_CLOCK_VALUE: u8 = 4;
 const HOST_COUNT: usize = 2;
 const BATCH_COUNT: usize = 3;
 const MAX_RECLAMATION_ROUND_COUNT: usize = 8;
@@ -41,7 +41,7 @@ pub enum Rule {
 pub struct GcQueueModel {
     /// At most 2.
     pub collector_count: usize,
-    /// At most 2.
+    /// At most 2. With 0, the clock follows real time exactly.
     pub clock_writer_count: usize,
     pub removed_rule: Option<Rule>,
 }
@@ -280,7 +280,10 @@ impl Model for GcQueueModel {
             Action::SwapHead => state.head = Head::SoftDeleted,
             Action::WriteEntry => state.write_batch(None).map(|()| state.is_entry_written = true)?,
             Action::Acknowledge => state.is_acknowledged = true,
-            Action::PassTime => state.pass_time(),
+            Action::PassTime => {
+                state.clock_value = MAX_CLOCK_VALUE.min(state.clock_value + u8::from(self.clock_writer_count == 0));
+                state.pass_time();
+            }
             Action::StepClockWriter { host } => self.step_clock_writer(&mut state, host)?,
             Action::ReplaceClock => {
                 (state.clock_id, state.clock_value, state.clock_writers) = (1, MAX_CLOCK_VALUE, Default::default());

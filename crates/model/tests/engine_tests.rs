@@ -321,3 +321,17 @@ fn maps_each_rule_of_holder_index_to_an_engine_test() {
         RemoveOnlyRecoveredEntry: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
     }
 }
+
+#[test]
+fn maps_each_rule_of_gc_queue_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        gc_queue;
+        EnqueueBeforeAcknowledging: "rules::gc_queue::collects_a_purge_whose_host_crashed_after_the_acknowledgement",
+        RequeueBeforeDeletingBatch: "rules::gc_queue::frees_a_retained_disk_whichever_write_of_a_collector_never_lands",
+        ExpireClaims: "rules::gc_queue::frees_a_retained_disk_whichever_write_of_a_collector_never_lands",
+        AuditWithoutEntry: "rules::gc_queue::audit_finds_lost_entries_and_continues_after_each_restart",
+        LimitClockStep: "rules::gc_queue::stalled_clock_does_not_jump_over_a_retention",
+        StartTimerAtUpperBound: "rules::gc_queue::retention_excludes_the_step_of_the_clock_that_began_before_it",
+        CompareClockId: "rules::gc_queue::retention_starts_again_on_a_replaced_clock",
+    }
+}

@@ -4,7 +4,7 @@ use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
 use wakedisk_model::gc_queue::{AUDIT_FREES_THE_DISK, GcQueueModel, QUEUE_FREES_THE_DISK, RETENTION_IS_KEPT, Rule};
 
-const RACING_COLLECTORS: GcQueueModel = GcQueueModel { collector_count: 2, clock_writer_count: 1, removed_rule: None };
+const RACING_COLLECTORS: GcQueueModel = GcQueueModel { collector_count: 2, clock_writer_count: 0, removed_rule: None };
 const RACING_CLOCK_WRITERS: GcQueueModel =
     GcQueueModel { collector_count: 1, clock_writer_count: 2, removed_rule: None };
 

@@ -1,12 +1,9 @@
 //! The end of a seed: GC must keep everything that is referenced, and free everything else.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use wakedisk_engine::{Engine, EngineError, WakeMode};
-use wakedisk_format::{DiskId, Head, keys};
 
 use crate::faults::{CopyDamage, match_server_problems};
 use crate::fixed_point::collect_to_fixed_point;
@@ -67,7 +64,7 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
     Ok(())
 }
 
-/// Each pack counts for exactly one live or retained disk, except a late upload to a disk that had no packs left.
+/// Each pack counts for exactly one live or retained disk.
 pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow::Result<()> {
     let mut stored_bytes = 0;
     for disk in engine.catalog.list_disks(None, 1000).await?.disks {
@@ -76,27 +73,10 @@ pub async fn check_stored_bytes(engine: &Engine, store: &MemoryStore) -> anyhow:
     for disk in engine.catalog.list_deleted_disks(None).await?.disks {
         stored_bytes += engine.get_deleted_disk_usage(&disk.name, Some(disk.id)).await?.stored_bytes;
     }
-    let sum_packs = |prefix: &str| -> u64 {
-        store.list_keys(prefix).iter().filter_map(|key| store.get_object(key)).map(|pack| pack.len() as u64).sum()
-    };
-    let late_bytes: u64 =
-        list_emptied_disks(store).into_iter().map(|id| sum_packs(&keys::format_packs_prefix(id))).sum();
-    let pack_bytes = sum_packs("packs/") - late_bytes;
+    let packs = store.list_keys("packs/").into_iter().filter_map(|key| store.get_object(&key));
+    let pack_bytes: u64 = packs.map(|pack| pack.len() as u64).sum();
     ensure!(stored_bytes == pack_bytes, "the disks have stored_bytes={stored_bytes}, but pack_bytes={pack_bytes}");
     Ok(())
-}
-
-/// Returns the final tombstones, and the ancestors that a shortcut skips.
-fn list_emptied_disks(store: &MemoryStore) -> BTreeSet<DiskId> {
-    let read_head = |key: &String| Head::decode(key, &store.get_object(key)?).ok().map(|head| (head.id, head));
-    let heads = BTreeMap::from_iter(store.list_keys(keys::HEADS_PREFIX).iter().filter_map(read_head));
-    let mut disk_ids = BTreeSet::from_iter(heads.values().filter(|head| head.is_final_tombstone()).map(|head| head.id));
-    let get_parent_id = |id: &DiskId| Some(heads.get(id)?.parent.as_ref()?.disk_id);
-    for head in heads.values() {
-        let Some(shortcut) = &head.shortcut else { continue };
-        disk_ids.extend(successors(get_parent_id(&head.id), get_parent_id).take_while(|id| *id != shortcut.disk_id));
-    }
-    disk_ids
 }
 
 /// Undeletes every retained disk under a new name, and checks that it has its last flush.

@@ -68,7 +68,7 @@ pub(crate) struct Deleter {
     /// Each unfinished request holds a clone.
     request_token: Arc<()>,
     retried_error_count: AtomicU64,
-    /// Set until the next batch is deleted. The store's health has the other errors.
+    /// Set until the next batch is validated and deleted. The store's health has the other errors.
     validation_error: Mutex<Option<DeleteError>>,
 }
 
@@ -180,6 +180,7 @@ impl Deleter {
                 Err(DeleteError::ValidationExpired) => {
                     drop(self.validate(group.preconditions, true, Duration::MAX).await)
                 }
+                result if group.preconditions.is_empty() => return result,
                 result => return result.inspect(|()| *self.validation_error.lock() = None),
             }
         }

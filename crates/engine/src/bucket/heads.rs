@@ -15,6 +15,7 @@ use wakedisk_format::{
 use wakedisk_store::{ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use super::format_gate::{FormatGate, FormatStage};
+use super::gc_queue::GcQueue;
 use super::index_writer::{EntryWrite, IndexWriter};
 use super::listing::explain_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
@@ -96,6 +97,7 @@ pub(crate) struct HeadStore {
     pub(super) store: Arc<Store>,
     pub(super) gate: Arc<FormatGate>,
     pub index_writer: Arc<IndexWriter>,
+    pub gc_queue: Arc<GcQueue>,
     pub hedges: Arc<HedgeBudget>,
     pub(super) environment: Arc<dyn Environment>,
     snapshot_pages: SnapshotPageStore,
@@ -121,6 +123,7 @@ impl HeadStore {
         store: Arc<Store>,
         gate: Arc<FormatGate>,
         index_writer: Arc<IndexWriter>,
+        gc_queue: Arc<GcQueue>,
         hedges: Arc<HedgeBudget>,
         environment: Arc<dyn Environment>,
         snapshots_per_page: usize,
@@ -130,6 +133,7 @@ impl HeadStore {
             store,
             gate,
             index_writer,
+            gc_queue,
             hedges,
             environment,
             snapshot_pages,
@@ -148,6 +152,7 @@ impl HeadStore {
             self.store.clone(),
             self.gate.clone(),
             self.index_writer.clone(),
+            self.gc_queue.clone(),
             self.hedges.clone(),
             self.environment.clone(),
             self.snapshots_per_page,
@@ -330,7 +335,17 @@ impl HeadStore {
     }
 
     /// Replaces the version `current` by `head`. The result has no snapshots loaded.
-    pub async fn swap_head(&self, requester: Requester, current: &StoredHead, mut head: Head) -> Result<HeadWrite> {
+    pub async fn swap_head(&self, requester: Requester, current: &StoredHead, head: Head) -> Result<HeadWrite> {
+        let recorder = self.gc_queue.prepare_swap(requester.class, &current.key, &current.head, &head);
+        recorder.run_swap(self.write_next_version(requester, current, head).boxed()).await
+    }
+
+    async fn write_next_version(
+        &self,
+        requester: Requester,
+        current: &StoredHead,
+        mut head: Head,
+    ) -> Result<HeadWrite> {
         protocol::head::prepare_swap(&current.head, &mut head, self.environment.generate_random());
         if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);

@@ -2,22 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
-use wakedisk_format::{Head, ManifestRef, RunRef, SnapshotId, SnapshotObjectId};
+use wakedisk_format::{GcEntry, Head, ManifestRef, PackId, PackPosition, RunRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction, SaturatingDuration};
 
 use super::compaction::{Victim, is_relocation_needed, measure_usage};
+use super::follow_up::FollowUp;
 use super::inheritance::{find_erasure_pack, find_unmerged_pack};
 use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
 use super::snapshot_merges::MergeCriterion;
 use super::unflushed::extract_unflushed_garbage;
 use super::{AWAKE_STEP_COUNT, Collector, GcContext};
+use crate::config::GcConfig;
 use crate::disk::{Disk, PendingRewrite};
 use crate::error::{EngineError, Result};
 use crate::pacing::compaction::DiskExcess;
@@ -65,20 +69,53 @@ struct AwakeDiskCollector<'a> {
     collected_directory: Option<SnapshotObjectId>,
 }
 
-/// Collects `disk` after each of its checkpoints, until it is closed.
-pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Disk>) {
-    if !collector.config.gc.is_enabled {
-        return;
+/// Returns the task that collects `disk` after each of its checkpoints, and enqueues the work that its close leaves. `head`
+/// is the version that has opened it. The call must precede the disk's first upload.
+pub(crate) fn run_awake_collection(
+    collector: Arc<Collector>,
+    disk: Arc<Disk>,
+    head: &Head,
+) -> impl Future<Output = ()> + use<> {
+    let is_enabled = collector.config.gc.is_enabled;
+    let inventory = is_enabled.then(|| collector.packs.inventories.register_inventory(disk.id()));
+    // No import, holder or maintenance has published a pack of such a disk.
+    let is_new = head.epoch == 1 && head.watermark == PackPosition::default();
+    async move {
+        let packs = match inventory {
+            Some(inventory) => collect_until_closed(&collector, &disk, inventory, is_new).await,
+            None => disk.wait_until_closed().map(|_| None).await,
+        };
+        let (queue, key, epoch) = (&collector.queue, disk.key(), disk.get_info().epoch);
+        if disk.get_loss_reason().is_some() {
+            // An upload of this host may have followed the collection by whoever has taken the disk.
+            queue.defer_collection(key);
+        } else if packs.is_some_and(|packs| collector.state.awake_disks.keep_slept_inventory(key, epoch, packs)) {
+            queue.request_collection(key, Some(epoch));
+        } else {
+            queue.defer_entry(
+                GcEntry { epoch: Some(epoch), ..GcEntry::from_key(key) },
+                collector.config.gc.pass_interval,
+            );
+        }
     }
-    let context = GcContext::new(&collector, GcPriority::Awake);
+}
+
+/// Returns the packs that the disk has at its close, if they are known.
+async fn collect_until_closed(
+    collector: &Arc<Collector>,
+    disk: &Arc<Disk>,
+    inventory: Arc<Mutex<Inventory>>,
+    is_new: bool,
+) -> Option<Inventory> {
+    let follow_up = Mutex::default();
     let mut state = AwakeDiskCollector {
-        context,
-        disk: &disk,
-        roots: Roots::default(),
-        inventory: collector.packs.inventories.register_inventory(disk.id()),
+        context: GcContext { follow_up: Some(&follow_up), ..GcContext::new(collector, GcPriority::Awake) },
+        disk,
+        roots: Roots::from_disk_id(disk.id()),
+        inventory,
         ancestors_read_at: None,
         pinned_ids: BTreeSet::new(),
-        listing: None,
+        listing: is_new.then(|| (Instant::now(), 1)),
         pin_check: None,
         compacted_at: Instant::now(),
         excess: DiskExcess::new(&collector.state.excess, collector.store.uploads(), collector.config.pack_size),
@@ -89,29 +126,38 @@ pub(crate) async fn run_awake_collection(collector: Arc<Collector>, disk: Arc<Di
         parent_check: (Instant::now(), Instant::now()),
         collected_directory: None,
     };
+    let has_notice = collector.state.awake_disks.register_disk(disk.key());
     tokio::select! {
         biased;
         _ = disk.wait_until_closed() => {}
-        _ = state.collect_periodically() => {}
+        _ = state.collect_periodically(&has_notice) => drop(disk.wait_until_closed().await),
     }
+    collector.state.awake_disks.unregister_disk(disk.key(), &has_notice);
     collector.packs.inventories.unregister_inventory(disk.id(), &state.inventory);
+    let is_complete = state.listing.is_some_and(|(_, epoch)| epoch == disk.get_info().epoch);
+    is_complete.then(|| state.with_inventory(std::mem::take))
 }
 
 impl<'a> AwakeDiskCollector<'a> {
     /// Ends only by failing, once the disk is closed.
-    async fn collect_periodically(&mut self) -> Result<()> {
+    async fn collect_periodically(&mut self, has_notice: &AtomicBool) -> Result<()> {
         let collector = self.context.collector;
         let config = &collector.config.gc;
         let (mut collected_etag, mut collected_at) = (self.disk.get_head().await?.etag, Instant::now());
-        let mut collected_limit = None;
+        let (mut collected_limit, mut idle_interval) = (None, config.pass_interval);
         loop {
             tokio::time::sleep(collector.environment.add_jitter(config.awake_interval)).await;
             let stored = self.disk.get_head().await?;
-            let is_head_due = self.detect_inheritance(&stored.head).await
-                || stored.etag != collected_etag
+            let is_notified = has_notice.swap(false, Relaxed);
+            if is_notified {
+                (self.ancestors_read_at, self.pin_check) = (None, None);
+            }
+            let has_changed =
+                self.detect_inheritance(&stored.head).await || is_notified || stored.etag != collected_etag;
+            let is_head_due = has_changed
                 || self.is_compaction_pending && !self.is_compaction_postponed()
                 || self.is_relocation_pending && collector.state.awake_relocations.available_permits() > 0
-                || collected_at.elapsed() >= config.pass_interval;
+                || collected_at.elapsed() >= idle_interval;
             let limit = self.disk.get_unflushed_limit();
             let is_unflushed_due = limit.is_some() && std::mem::replace(&mut collected_limit, limit) != limit;
             let (mut head, mut result) = (stored.head, Ok(()));
@@ -122,6 +168,7 @@ impl<'a> AwakeDiskCollector<'a> {
                 (collected_etag, collected_at, self.is_compaction_pending) = (stored.etag, Instant::now(), false);
                 self.is_relocation_pending = false;
                 result = self.collect_head(&mut head).await;
+                idle_interval = self.choose_idle_interval(&head, has_changed || result.is_err());
             }
             if let Err(error @ (EngineError::Damaged(_) | EngineError::UnsupportedFormat(_))) = result
                 // The pages of a head version that has been replaced are garbage, so their absence is no damage.
@@ -134,8 +181,22 @@ impl<'a> AwakeDiskCollector<'a> {
         }
     }
 
+    /// Returns the time after which `head` is collected again if it stays unchanged. Notices announce the changes of its
+    /// pins and ancestors, so an idle disk needs only the audit.
+    fn choose_idle_interval(&self, head: &Head, may_have_work: bool) -> Duration {
+        let (collector, mut follow_up) = (self.context.collector, FollowUp::default());
+        self.context.update_follow_up(|current| std::mem::swap(current, &mut follow_up));
+        let GcConfig { pass_interval, audit_interval, .. } = collector.config.gc;
+        let now = collector.environment.get_unix_time();
+        let expiry_delay =
+            protocol::head::find_next_expiry(head).map(|time| Duration::from_secs(time).saturating_sub(now));
+        let is_idle = !may_have_work && follow_up.is_empty() && collector.is_queue_complete();
+        let interval = if is_idle { audit_interval.max(pass_interval) } else { pass_interval };
+        expiry_delay.filter(|delay| !delay.is_zero()).map_or(interval, |delay| delay.min(interval))
+    }
+
     /// Returns whether the parent has transferred its packs since the ancestors were last read. A fork's parent tends
-    /// to be purged soon or never, so the checks come at doubling intervals until the passes replace them.
+    /// to be purged soon or never, so the checks come at doubling intervals until a notice is as fast.
     async fn detect_inheritance(&mut self, head: &Head) -> bool {
         let (started_at, due_at) = self.parent_check;
         let is_due = due_at <= Instant::now() && due_at - started_at < self.context.collector.config.gc.pass_interval;
@@ -185,6 +246,7 @@ impl<'a> AwakeDiskCollector<'a> {
         }
         // Recovery, which a new epoch follows, writes packs that this host has not recorded.
         if self.listing.is_none_or(|(time, epoch)| epoch != head.epoch || time.elapsed() >= config.audit_interval) {
+            self.listing = None;
             self.with_inventory(Inventory::clear);
             let listed = context.list_packs(&self.roots.disk_ids).await;
             self.with_inventory(|inventory| inventory.extend(listed));
@@ -234,10 +296,10 @@ impl<'a> AwakeDiskCollector<'a> {
         // Until a merge that is due, much of what counts as live may have been overwritten.
         let erasure_pack = std::mem::take(&mut self.is_erasure_pending).then(|| find_erasure_pack(head, &self.roots));
         if let Some(pack) = find_unmerged_pack(head, &self.roots).or(erasure_pack.flatten()) {
-            return self.disk.request_merge([pack].into()).await;
+            return self.request_merge([pack].into()).await;
         }
         if let Some(run) = self.roots.find_due_run(&collector.config.index, &head.manifest) {
-            self.disk.request_merge(BTreeSet::new()).await?;
+            self.request_merge(BTreeSet::new()).await?;
             // Under heavy writes the next merge is always due, so compaction waits for only one.
             if head.manifest.runs.contains(self.awaited_run.get_or_insert(run)) {
                 return Ok(());
@@ -248,6 +310,7 @@ impl<'a> AwakeDiskCollector<'a> {
             self.is_compaction_pending = true;
             return Ok(());
         }
+        self.pinned_ids.extend(self.pin_check.iter().flat_map(|(_, pinned)| pinned.keys()));
         self.merge_snapshots(head, MergeCriterion::Blocks).await?;
         let inventory = self.with_inventory(|inventory| inventory.clone());
         let victims = context.select_victims(head, &mut self.roots, &inventory, &mut self.pinned_ids).await?;
@@ -255,7 +318,7 @@ impl<'a> AwakeDiskCollector<'a> {
             self.excess.clear_excess();
             // These merges may find no garbage, and a compaction's own merges often replace them, so they come last.
             return match self.roots.find_outweighed_pack(&collector.config, &head.manifest) {
-                Some(pack) => self.disk.request_merge([pack].into()).await,
+                Some(pack) => self.request_merge([pack].into()).await,
                 None => self.merge_snapshots(head, MergeCriterion::BlocksOrBytes).await,
             };
         }
@@ -284,6 +347,12 @@ impl<'a> AwakeDiskCollector<'a> {
             let rewrites = try_join_all(uploads).await?;
             self.disk.publish_rewrites(rewrites).await?;
         }
+    }
+
+    /// A merge that fails leaves the head unchanged, and is requested again in the next pass interval.
+    async fn request_merge(&self, packs: BTreeSet<PackId>) -> Result<()> {
+        self.context.update_follow_up(|follow_up| follow_up.is_pending = true);
+        self.disk.request_merge(packs).await
     }
 
     /// While the store throttles, compaction runs less often and moves more each time, which takes fewer requests.
@@ -319,6 +388,7 @@ impl<'a> AwakeDiskCollector<'a> {
         let pending = get_pending_releases(&head.snapshots);
         let interval = self.context.collector.config.gc.pass_interval;
         if self.pin_check.as_ref().is_some_and(|(time, pinned)| *pinned == pending && time.elapsed() < interval) {
+            self.context.update_follow_up(|follow_up| follow_up.is_pending |= !pending.is_empty());
             return Ok(());
         }
         let releases = self.context.find_released_snapshots(head).await?;

@@ -97,7 +97,7 @@ impl GcContext<'_> {
             let disk_key = &group[0].source.disk_key;
             match result {
                 Ok(()) => self.report_deletions(&list_objects(group)),
-                Err(DeleteError::PreconditionFailed { .. }) => self.collector.request_sweep(disk_key),
+                Err(DeleteError::PreconditionFailed { .. }) => self.collector.request_collection(disk_key),
                 Err(_) => failed.lock().entry(disk_key.clone()).or_default().extend_from_slice(group),
             }
         }
@@ -155,7 +155,7 @@ impl GcContext<'_> {
             };
             match self.try_delete_objects(&list_objects(&batch), &batch[0].source.preconditions).await {
                 Ok(()) => {}
-                Err(DeleteError::PreconditionFailed { .. }) => self.collector.request_sweep(&disk_key),
+                Err(DeleteError::PreconditionFailed { .. }) => self.collector.request_collection(&disk_key),
                 Err(error) => {
                     self.report_error(&disk_key, &error.into_engine_error());
                     failed.lock().entry(disk_key.clone()).or_default().extend(batch);

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use tokio::time::Instant;
 use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
 
 use super::GcContext;
@@ -77,13 +78,23 @@ impl GcContext<'_> {
         Ok(inherited)
     }
 
-    /// Returns whether [`Self::find_inherited_disks`] would find any, with one read.
+    /// Returns whether [`Self::find_inherited_disks`] would have found any within the last `GcConfig::awake_interval`. The
+    /// forks of one parent share that read.
     pub(super) async fn is_parent_transferred(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
+        let (collector, cache) = (self.collector, &self.collector.state.parent_successors);
+        let cached = cache.lock().get(&parent.disk_id).copied();
+        if let Some((_, successor_id)) =
+            cached.filter(|(time, _)| time.elapsed() < collector.config.gc.awake_interval / 2)
+        {
+            return Ok(successor_id == Some(head.id));
+        }
         self.charge_operations(1).await;
         let stored =
-            self.collector.heads.resolve_ancestor(self.get_requester(), parent, Some(self.get_rate_limit())).await?;
-        Ok(stored.and_then(|stored| stored.head.successor).is_some_and(|successor| successor.disk_id == head.id))
+            collector.heads.resolve_ancestor(self.get_requester(), parent, Some(self.get_rate_limit())).await?;
+        let successor_id = stored.and_then(|stored| stored.head.successor).map(|successor| successor.disk_id);
+        cache.lock().insert(parent.disk_id, (Instant::now(), successor_id));
+        Ok(successor_id == Some(head.id))
     }
 
     /// An inventory comes from one listing, which may be corrupted, and no pass lists a skipped ancestor again.

@@ -4,42 +4,55 @@
 //! collector therefore needs no lock: any number may run at once, and pause for any time. Only a restore of the bucket
 //! undoes a version, so each DELETE has that version as its precondition.
 
+mod audit;
 mod awake;
+mod awake_disks;
 mod compaction;
+mod compatible_passes;
 mod deletions;
+mod entries;
+mod follow_up;
 mod gaps;
 mod inheritance;
-mod pass;
+mod jobs;
+mod maintenance;
 mod pins;
 mod relocation;
+mod requested_pass;
 mod retention;
 mod roots;
 mod sleeping;
 mod snapshot_merges;
 mod snapshot_pages;
+mod successors;
 mod timers;
 mod tombstones;
 mod unflushed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
-use tokio::sync::{Notify, Semaphore};
-use wakedisk_format::{DiskKey, Head};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use wakedisk_format::{DiskId, DiskKey, GcEntry, Head};
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
+use self::awake_disks::AwakeDisks;
 use self::deletions::PendingDeletion;
-pub use self::pass::GcOptions;
-pub(crate) use self::pass::start_collector;
+use self::follow_up::FollowUp;
+use self::jobs::Job;
+pub use self::requested_pass::GcOptions;
 use self::timers::VersionTimers;
 use crate::bucket::{
-    DeleteError, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, KeyGroup, Precondition, StoredHead,
+    DeleteError, Deleter, DescriptorStore, FormatGate, GcQueue, HeadIndex, HeadStore, KeyGroup, Precondition,
+    StoredHead,
 };
 use crate::config::{EngineConfig, GcConfig};
 use crate::error::{EngineError, Result};
@@ -49,11 +62,14 @@ use crate::pacing::compaction::HostExcess;
 use crate::pacing::gc_rate::{GcPriority, RateLimit, RateLimiter};
 use crate::packs::PackStore;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
+use crate::util::supervisor::Supervisor;
 
-/// Bounds the heads that are remembered as having no garbage, at about 50 bytes each.
-const MAX_SETTLED_COUNT: u64 = 1 << 20;
-/// Requests beyond this are left to the next pass.
-const MAX_REQUEST_COUNT: usize = 1 << 16;
+/// Bounds the heads that passes skip until the bucket is finalized, at about 50 bytes each.
+const MAX_EXAMINED_VERSION_COUNT: u64 = 1 << 20;
+const MAX_CACHED_PARENT_COUNT: u64 = 1024;
+const CONCURRENT_DISK_COUNT: usize = 64;
+/// An awake disk observes its timers once in each pass interval, or this much later during a compaction.
+const MAX_OBSERVATION_DELAY: Duration = Duration::from_secs(3600);
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The most by which throttling multiplies the cost of the PUTs for sleeping disks.
 const MAX_THROTTLED_COST: f64 = 16.0;
@@ -69,12 +85,24 @@ struct DiskOutcome {
     version: Option<ETag>,
     /// Whether there is nothing more to do for as long as `version` stays.
     is_settled: bool,
-    /// The Unix second at which a snapshot expires, and `is_settled` stops to hold.
-    next_expiry: Option<u64>,
     /// Ancestors and descendants on which this collection may have left garbage.
     affected_disks: Vec<DiskKey>,
-    /// The fork that already owned the disk's packs, or the destination of its undelete.
-    successor: Option<DiskKey>,
+    /// The disk that already owned this one's packs: its last successor, or the destination of its undelete.
+    owner: Option<DiskKey>,
+    has_unpublished_uploads: bool,
+    is_maintenance_due: bool,
+    maintenance_entry: Option<GcEntry>,
+}
+
+/// Why a disk is examined.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    /// An operation has left work on it. Listings that only find what a crash has left are omitted.
+    Entry,
+    /// A background scan has reached it. An awake disk is left to its holder.
+    Scan,
+    /// An operator has requested a pass.
+    Request,
 }
 
 /// What a collection has done so far, or in a dry run would have done.
@@ -101,20 +129,20 @@ impl GcReport {
     }
 }
 
-/// A host's GC state. Losing it costs requests, and restarts the `timers`.
+/// A host's GC state. Losing it only costs requests.
 pub(crate) struct GcState {
     limiter: RateLimiter,
     totals: Mutex<GcReport>,
-    /// The hashes of head versions that have no garbage, and the Unix second until which that holds.
-    /// Also those of the successors that need no further check.
-    settled: BoundedMap<u64, u64>,
+    /// The hashes of the head versions that passes skip until the bucket is finalized.
+    examined_versions: BoundedMap<u64, ()>,
     timers: VersionTimers,
-    /// Whether each disk is collected even if it is awake.
-    requests: Mutex<BTreeMap<DiskKey, bool>>,
-    request_added: Notify,
-    /// The sleeping disks whose merge or compaction is due.
-    maintenance_requests: Mutex<BTreeSet<DiskKey>>,
-    maintenance_requested: Notify,
+    awake_disks: AwakeDisks,
+    /// When each parent of awake disks was last read, and the id of its successor then.
+    parent_successors: BoundedMap<DiskId, (Instant, Option<DiskId>)>,
+    /// Bounds the memory of all jobs.
+    examinations: Semaphore,
+    /// The sleeping disks whose merges and compactions are running.
+    maintained_keys: Mutex<BTreeSet<Option<DiskKey>>>,
     /// The garbage of awake disks, which is deleted in shared requests.
     pending_deletions: Mutex<Vec<PendingDeletion>>,
     excess: HostExcess,
@@ -130,12 +158,12 @@ impl GcState {
         Self {
             limiter: RateLimiter::new(config.rate),
             totals: Mutex::default(),
-            settled: create_bounded_map(MAX_SETTLED_COUNT),
+            examined_versions: create_bounded_map(MAX_EXAMINED_VERSION_COUNT),
             timers: VersionTimers::default(),
-            requests: Mutex::default(),
-            request_added: Notify::new(),
-            maintenance_requests: Mutex::default(),
-            maintenance_requested: Notify::new(),
+            awake_disks: AwakeDisks::new(),
+            parent_successors: create_bounded_map(MAX_CACHED_PARENT_COUNT),
+            examinations: Semaphore::new(CONCURRENT_DISK_COUNT),
+            maintained_keys: Mutex::default(),
             pending_deletions: Mutex::default(),
             excess: HostExcess::default(),
             awake_steps: Semaphore::new(AWAKE_STEP_COUNT),
@@ -157,31 +185,21 @@ pub(crate) struct Collector {
     pub descriptors: Arc<DescriptorStore>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,
+    pub queue: Arc<GcQueue>,
+    pub supervisor: Arc<Supervisor>,
     pub state: GcState,
 }
 
 impl Collector {
-    /// Asks for the disk to be collected soon, whichever host it is assigned to.
+    /// Asks for the disk to be collected soon, for work that no swap of its head has announced.
     pub fn request_collection(&self, key: &DiskKey) {
-        let mut requests = self.state.requests.lock();
-        if requests.len() < MAX_REQUEST_COUNT {
-            requests.entry(key.clone()).or_default();
-            self.state.request_added.notify_one();
-        }
+        self.queue.request_collection(key, None);
     }
 
-    /// Like [`Self::request_collection`], for garbage that a holder has dropped, and that no pass would find.
-    fn request_sweep(&self, key: &DiskKey) {
-        self.state.requests.lock().insert(key.clone(), true);
-        self.state.request_added.notify_one();
-    }
-
-    fn request_maintenance(&self, key: &DiskKey) {
-        let mut requests = self.state.maintenance_requests.lock();
-        if requests.len() < MAX_REQUEST_COUNT {
-            requests.insert(key.clone());
-            self.state.maintenance_requested.notify_one();
-        }
+    /// Removes the timers that no examination has observed during the last `pass_duration`, or recently before it.
+    fn remove_idle_timers(&self, pass_duration: Duration) {
+        let max_idle_duration = self.config.gc.pass_interval.saturating_add(pass_duration + MAX_OBSERVATION_DELAY);
+        self.state.timers.remove_idle_timers(max_idle_duration);
     }
 
     pub fn get_metrics(&self) -> [Metric; 5] {
@@ -200,6 +218,19 @@ impl Collector {
     }
 }
 
+pub(crate) fn start_collector(collector: &Arc<Collector>) {
+    let supervisor = &collector.supervisor;
+    supervisor.spawn_service("GC queue writer", collector.queue.clone().run_writer());
+    supervisor.spawn_service("GC requests", jobs::run_requests(collector.clone()));
+    if collector.config.gc.is_enabled {
+        supervisor.spawn_service("GC clock", jobs::run_clock(collector.clone()));
+        supervisor.spawn_service("GC queue", jobs::run_polls(collector.clone()));
+        supervisor.spawn_service("GC audit", audit::run_audit(collector.clone()));
+        supervisor.spawn_service("GC deletions", deletions::run_deletions(collector.clone()));
+        supervisor.spawn_task("GC passes", compatible_passes::run_compatible_passes(collector.clone()));
+    }
+}
+
 /// Mixes well in all bits, which FxHash alone does not.
 fn compute_hash(value: impl Hash) -> u64 {
     let hash = FxBuildHasher.hash_one(value);
@@ -214,18 +245,31 @@ struct GcContext<'a> {
     collector: &'a Arc<Collector>,
     priority: GcPriority,
     is_dry_run: bool,
-    /// Whether merges and compactions are requested instead of run.
+    scope: Scope,
+    /// Whether merges and compactions are reported instead of run.
     is_maintenance_deferred: bool,
     /// The boot time before the first request on which its swaps rely.
     start_time: Duration,
     /// Receives the figures besides the host's totals.
     report: Option<&'a Mutex<GcReport>>,
+    job: Option<&'a Job>,
+    follow_up: Option<&'a Mutex<FollowUp>>,
 }
 
 impl<'a> GcContext<'a> {
     fn new(collector: &'a Arc<Collector>, priority: GcPriority) -> Self {
         let start_time = collector.environment.get_boot_time();
-        Self { collector, priority, is_dry_run: false, is_maintenance_deferred: false, start_time, report: None }
+        Self {
+            collector,
+            priority,
+            is_dry_run: false,
+            scope: Scope::Entry,
+            is_maintenance_deferred: false,
+            start_time,
+            report: None,
+            job: None,
+            follow_up: None,
+        }
     }
 
     /// Returns a copy whose swaps rely on no earlier request.
@@ -253,6 +297,7 @@ impl<'a> GcContext<'a> {
 
     /// Charges reads, which the store limits apart from writes, or deletions, which `Deleter` paces.
     async fn charge_operations(self, count: usize) {
+        self.job.inspect(|job| _ = job.operation_count.fetch_add(count, Relaxed));
         self.collector.state.limiter.take_tokens(self.priority, count).await;
     }
 
@@ -268,9 +313,10 @@ impl<'a> GcContext<'a> {
         self.charge_operations(count * multiplier).await;
     }
 
-    /// See [`VersionTimers::observe_version`].
-    fn observe_version(self, object_id: impl Hash, etag: &ETag) -> Duration {
-        self.collector.state.timers.observe_version(object_id, etag)
+    /// Returns whether the listings of the pins and the pages of snapshots of `head` can be omitted. The audit finds the
+    /// pin of a fork or an export that crashed before it added its snapshot.
+    fn is_without_snapshots(self, head: &Head) -> bool {
+        self.scope == Scope::Entry && head.has_never_had_snapshot && !head.was_never_live
     }
 
     /// Passes each page of the objects under `prefix` to `visit`.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wakedisk_format::{DiskId, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
+use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::GcContext;
@@ -88,15 +88,7 @@ impl<'a> GcContext<'a> {
             let pins;
             (pins, after) = self.get_pin_store().list_export_pins(after.as_deref()).await;
             for pin in pins.into_iter().filter(|pin| is_selected(pin.disk_id)) {
-                let result = match self.check_pin(pin).await {
-                    Ok(PinState::Unneeded(preconditions)) => self.delete_pins(&[pin], &preconditions).await,
-                    result => result.map(drop),
-                };
-                // After a conflict, the export has renewed its pin, or another host has deleted it.
-                if let Some(error) = result.err().filter(|error| !matches!(error, EngineError::Conflict(_))) {
-                    tracing::error!(%error, "GC skips the pin of an export");
-                    self.update_reports(|report| report.add_error(error.to_string()));
-                }
+                self.collect_pin(pin).await;
             }
             if after.is_none() {
                 return;
@@ -104,10 +96,29 @@ impl<'a> GcContext<'a> {
         }
     }
 
+    /// Deletes `pin` unless it is needed. Returns false if it is known to be gone.
+    pub(super) async fn collect_pin(self, pin: PinId) -> bool {
+        let error = match self.check_pin(pin).await {
+            Ok(PinState::Needed(_)) => return true,
+            Ok(PinState::Absent) => return false,
+            Ok(PinState::Unneeded(preconditions)) => self.delete_pins(&[pin], &preconditions).await.err(),
+            Err(error) => Some(error),
+        };
+        let Some(error) = error else { return false };
+        self.update_follow_up(|follow_up| follow_up.has_failed = true);
+        // After a conflict, the export has renewed its pin, or another host has deleted it.
+        if !matches!(error, EngineError::Conflict(_)) {
+            tracing::error!(%error, "GC skips a pin");
+            self.update_reports(|report| report.add_error(error.to_string()));
+        }
+        true
+    }
+
     /// Deletes the pin that the tombstone `stored` has on its parent, and all pins of its own snapshots.
     pub(super) async fn delete_tombstone_pins(self, stored: &StoredHead) -> Result<()> {
         let head = &stored.head;
-        let (mut pins, mut next_cursor) = (Vec::new(), Some(PinCursor::from_disk(head.id)));
+        let (mut pins, mut next_cursor) =
+            (Vec::new(), (!self.is_without_snapshots(head)).then(|| PinCursor::from_disk(head.id)));
         while let Some(cursor) = next_cursor {
             let page;
             (page, next_cursor) = self.list_pins(cursor, MAX_KEYS_PER_REQUEST).await?;
@@ -134,7 +145,7 @@ impl<'a> GcContext<'a> {
         let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(PinState::Absent) };
         let needed = PinState::Needed(NeededPin { successor: None });
         let Some(key) = body.get_fork_key() else {
-            if self.observe_version(pin.owner_id, &etag) < collector.config.gc.grace_period {
+            if !self.is_abandoned(&PinStore::format_key(pin), &etag) {
                 return Ok(needed);
             }
             return Ok(PinState::Unneeded(vec![Precondition::require_etag(PinStore::format_key(pin), etag)]));
@@ -142,7 +153,11 @@ impl<'a> GcContext<'a> {
         let mut stored = collector.heads.read_head(requester, key).await?;
         // Rules `CancelAbandonedReservations` and `CancelBeforeRelease`.
         if let Some(stored) = stored.as_mut().filter(|stored| stored.head.id == pin.owner_id) {
+            let was_reserved = stored.head.state == DiskState::Creating;
             self.end_abandoned_creation(stored).await?;
+            if was_reserved && stored.head.state == DiskState::Deleted {
+                collector.request_collection(&stored.key);
+            }
         }
         // Rule `KeepPinOfLostHead`: a head precedes its pin, and is never deleted.
         let Some(stored) = stored.filter(|stored| stored.head.id == pin.owner_id) else { return Ok(needed) };

@@ -1,19 +1,15 @@
 //! What ends with time: the retention of soft-deleted disks, snapshots with an expiry, and abandoned creations.
 //!
-//! No wall clock decides a purge. A collector measures how long one version of the head stays current, and deducts that time
-//! by swapping that version, so no interval counts twice.
+//! No wall clock decides a purge. Collectors measure for how long one version of the head stays current.
 
 use std::time::Duration;
 
 use wakedisk_format::{DiskState, Head};
 
 use super::{DiskOutcome, GcContext, PUT_COST};
-use crate::bucket::{ClaimOutcome, StoredHead};
+use crate::bucket::{ClaimOutcome, HeadStore, StoredHead};
 use crate::error::Result;
 use crate::protocol;
-
-/// The most measured time that a collector's restart loses. Each deduction costs a PUT.
-const DEDUCTION_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl GcContext<'_> {
     /// Returns the current Unix second if a snapshot of `head` has expired. A soft-deleted disk keeps all of its own.
@@ -30,7 +26,7 @@ impl GcContext<'_> {
             return Ok(());
         }
         let creation = &*stored;
-        *stored = if self.observe_version(&stored.key, &stored.etag) >= collector.config.gc.grace_period {
+        *stored = if self.is_abandoned(&HeadStore::format_key(&stored.key), &stored.etag) {
             self.charge_writes(PUT_COST).await;
             self.retry_after_gaps(|| collector.heads.end_creation(requester, creation)).await?
         } else if creation.head.get_undelete_source().is_some() {
@@ -44,47 +40,44 @@ impl GcContext<'_> {
     /// Advances a head that is `SoftDeleted` or `Moved`. Returns whether its packs are to be collected: those of a
     /// tombstone, and of a retained disk that has inherited the packs of a purged one.
     pub(super) async fn expire_disk(self, stored: &mut StoredHead, outcome: &mut DiskOutcome) -> Result<bool> {
-        let elapsed = self.observe_version(&stored.key, &stored.etag);
         // Rules `PurgeOnlyWithoutDestination` and `RetainMovedDisk`.
         if let Some(destination) = &stored.head.destination {
             // The head at `destination` is known to exist only once this one is `Moved`.
-            outcome.successor = (stored.head.state == DiskState::Moved).then(|| destination.clone());
-            return self.complete_move(stored, elapsed).await.map(|()| false);
+            outcome.owner = (stored.head.state == DiskState::Moved).then(|| destination.clone());
+            return self.complete_move(stored).await.map(|()| false);
         }
-        if elapsed >= Duration::from_millis(stored.head.retention_millis) {
+        if self.has_retention_ended(stored) {
             let mut head = stored.head.clone();
             protocol::head::delete_disk(&mut head);
             return self.swap_head(stored, head).await;
         }
-        if elapsed >= DEDUCTION_INTERVAL {
-            let mut head = stored.head.clone();
-            protocol::soft_deletion::deduct_retention(&mut head, elapsed);
-            if !self.swap_head(stored, head).await? {
-                return Ok(false);
-            }
-            // Starts the measurement of the new version.
-            self.observe_version(&stored.key, &stored.etag);
-        }
         Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
     }
 
-    /// Cancels a claim that has made no progress for `elapsed`, or lets listings skip a redirect.
+    fn has_retention_ended(self, stored: &StoredHead) -> bool {
+        let retention = Duration::from_millis(stored.head.retention_millis);
+        self.has_expired(&HeadStore::format_key(&stored.key), &stored.etag, retention)
+    }
+
+    /// Cancels a claim that has made no progress for the grace period, or lets listings skip a redirect.
     /// A disk whose claim has an unknown outcome is retained like any other.
-    async fn complete_move(self, stored: &StoredHead, elapsed: Duration) -> Result<()> {
+    async fn complete_move(self, stored: &StoredHead) -> Result<()> {
         let (collector, requester) = (self.collector, self.get_requester());
         if self.is_dry_run {
             return Ok(());
         }
         if stored.head.state == DiskState::Moved {
             self.remove_index_entries(stored, false).await?;
-        } else if elapsed >= collector.config.gc.grace_period {
+        } else if self.is_abandoned(&HeadStore::format_key(&stored.key), &stored.etag) {
             self.charge_writes(2 * PUT_COST).await;
             let tombstone = Head::new_final_tombstone(collector.environment.generate_id());
             if let ClaimOutcome::Unknown = collector.heads.decide_claim(requester, stored, tombstone).await?
-                && elapsed >= Duration::from_millis(stored.head.retention_millis)
+                && self.has_retention_ended(stored)
             {
                 collector.heads.reduce_to_redirect(requester, stored).await?;
             }
+            // The head's next version has a retention or a destination to follow.
+            self.update_follow_up(|follow_up| follow_up.has_failed = true);
         }
         Ok(())
     }

@@ -71,6 +71,10 @@ pub(super) struct Roots {
 }
 
 impl Roots {
+    pub fn from_disk_id(disk_id: DiskId) -> Self {
+        Self { disk_ids: [disk_id].into(), ..Self::default() }
+    }
+
     pub fn new(head: &Head, inherited: &[StoredHead]) -> Self {
         Self {
             disk_ids: inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect(),

@@ -1,49 +1,31 @@
 //! Collecting one disk from its head in the store.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
-use wakedisk_format::{DiskKey, DiskState, Head, LogState, PackId, Snapshot, SnapshotId};
+use wakedisk_format::{DiskKey, DiskState, GcEntry, Head, LogState, Snapshot};
 use wakedisk_store::Class;
 
-use super::compaction::{Victim, is_relocation_needed};
 use super::gaps::MAX_GAP_COUNT;
-use super::inheritance::{find_erasure_pack, find_unmerged_pack, has_packs};
-use super::roots::{Roots, get_own_runs};
-use super::snapshot_merges::{MergeCriterion, Prefixes};
-use super::{DiskOutcome, GcContext, PUT_COST};
-use crate::bucket::{HeadWrite, StoredHead};
+use super::inheritance::has_packs;
+use super::roots::Roots;
+use super::tombstones::SuccessorRole;
+use super::{DiskOutcome, GcContext, PUT_COST, Scope};
+use crate::bucket::{HeadStore, HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
-use crate::packs::index::{PackSink, update_manifest};
 use crate::packs::inventory::Inventory;
-use crate::packs::manifest::Manifest;
-use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
-use crate::packs::writer::PackWriter;
 use crate::protocol;
-use crate::protocol::head::Substitution;
 
-/// Leaves a wake enough time to read and swap the head between two steps.
-const STEP_INTERVAL: Duration = Duration::from_secs(1);
-/// What remains after this many rounds of maintenance is left to the next pass.
+/// What remains after this many rounds of maintenance is left to a later entry.
 const MAX_ROUND_COUNT: usize = 8;
-/// A disk whose head changes during so many collections in a row is left to the next pass.
+/// A disk whose head changes during so many collections in a row is left to a later entry.
 const MAX_CONFLICT_COUNT: usize = 4;
 
-/// Returns whether the watermark must rise before `victims` are copied, so that failed attempts do not accumulate. Fewer
-/// orphans may be the copies of a running collector, which that swap would preempt.
-fn has_abandoned_copies(inventory: &Inventory, roots: &Roots, victims: &[Victim]) -> bool {
-    let orphan_bytes: u64 = inventory.iter().filter(|(pack, _)| !roots.contains(**pack)).map(|(_, size)| size).sum();
-    orphan_bytes > 2 * victims.iter().map(|victim| victim.live_bytes).sum::<u64>()
-}
-
-impl<'a> GcContext<'a> {
-    /// Collects the disk at `key`. A disk that is awake is left to its holder, unless `is_awake_swept`.
-    pub(super) async fn collect_disk(self, key: &DiskKey, is_awake_swept: bool) -> DiskOutcome {
+impl GcContext<'_> {
+    /// Collects the disk at `key`, unless `entry` no longer applies to it.
+    pub(super) async fn collect_disk(self, key: &DiskKey, entry: &GcEntry, is_successor_followed: bool) -> DiskOutcome {
         let mut outcome = DiskOutcome::default();
         let (mut conflict_count, mut gap_count) = (0, 0);
         let result = loop {
             let attempt = self.restart();
-            let result = attempt.read_and_collect_head(key, is_awake_swept, &mut outcome).await;
+            let result = attempt.read_and_collect_head(key, entry, is_successor_followed, &mut outcome).await;
             match self.collector.logs.is_continuous_since(attempt.start_time) {
                 true => conflict_count += 1,
                 false => gap_count += 1,
@@ -54,7 +36,15 @@ impl<'a> GcContext<'a> {
             }
         };
         self.update_reports(|report| report.disk_count += 1);
+        // The collection of a disk that was purged meanwhile may have preceded the uploads.
+        if outcome.has_unpublished_uploads
+            && let Ok(current) = self.collector.heads.resolve_head(self.get_requester(), key).await
+            && current.head.state == DiskState::Deleted
+        {
+            outcome.affected_disks.push(current.key);
+        }
         if let Err(error) = result {
+            self.update_follow_up(|follow_up| follow_up.has_failed = true);
             // The pages of a head version that has been replaced are garbage, so their absence is no damage.
             let current = self.collector.heads.read_existing_head(self.get_requester(), key).await;
             let is_current = current.ok().is_none_or(|current| Some(current.etag) == outcome.version);
@@ -65,10 +55,27 @@ impl<'a> GcContext<'a> {
         outcome
     }
 
-    async fn read_and_collect_head(self, key: &DiskKey, is_awake_swept: bool, outcome: &mut DiskOutcome) -> Result<()> {
+    async fn read_and_collect_head(
+        self,
+        key: &DiskKey,
+        entry: &GcEntry,
+        is_successor_followed: bool,
+        outcome: &mut DiskOutcome,
+    ) -> Result<()> {
         self.charge_operations(1).await;
         let mut stored = self.collector.heads.read_existing_head(self.get_requester(), key).await?;
-        let result = self.collect_head(&mut stored, is_awake_swept, outcome).await;
+        let inventory = self.collector.state.awake_disks.take_slept_inventory(key, &stored.head);
+        // After a conflict, the version that `entry` applied to may be gone.
+        if outcome.version.is_none() && !self.is_applicable(entry, &stored).await? {
+            return Ok(());
+        }
+        let result = async {
+            match self.advance_state(&mut stored, is_successor_followed, outcome).await? {
+                true => self.collect_packs(&mut stored, inventory.filter(|_| entry.epoch.is_some()), outcome).await,
+                false => Ok(()),
+            }
+        };
+        let result = result.await;
         outcome.version = Some(stored.etag.clone());
         // The disk is retained, or its forks keep it.
         if result.is_ok()
@@ -80,55 +87,93 @@ impl<'a> GcContext<'a> {
         result
     }
 
-    /// Keeps `stored` at the newest version that it works from.
-    async fn collect_head(
+    async fn is_applicable(self, entry: &GcEntry, stored: &StoredHead) -> Result<bool> {
+        let head = &stored.head;
+        if entry.epoch.is_none() && entry.expires_at.is_none() {
+            return Ok(true);
+        } else if head.state != DiskState::Live || head.holder.is_some() {
+            return Ok(false);
+        }
+        Ok(match entry.epoch {
+            Some(epoch) => epoch == head.epoch,
+            None => {
+                protocol::head::find_next_expiry(&self.load_all_snapshots(stored.clone()).await?.head)
+                    == entry.expires_at
+            }
+        })
+    }
+
+    /// Makes the transitions that are due for `stored`, and keeps it at the newest version. Returns whether its packs are
+    /// to be collected.
+    async fn advance_state(
         self,
         stored: &mut StoredHead,
-        is_awake_swept: bool,
+        is_successor_followed: bool,
         outcome: &mut DiskOutcome,
-    ) -> Result<()> {
-        let config = &self.collector.config.gc;
+    ) -> Result<bool> {
         self.end_abandoned_creation(stored).await?;
-        if stored.head.state == DiskState::Creating {
-            return Ok(());
-        }
-        if matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved)
-            && !self.expire_disk(stored, outcome).await?
+        if stored.head.state == DiskState::Creating
+            || matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved)
+                && !self.expire_disk(stored, outcome).await?
         {
-            return Ok(());
+            outcome.owner.take_if(|_| !is_successor_followed);
+            return Ok(false);
         }
         if self.is_held(stored).await? {
-            if is_awake_swept {
-                self.delete_garbage(&self.load_all_snapshots(stored.clone()).await?, outcome).await?;
+            if self.scope != Scope::Scan {
+                self.notify_holder(stored);
+                self.delete_garbage(&self.load_all_snapshots(stored.clone()).await?, None, outcome).await?;
             }
-            return Ok(());
+            return Ok(false);
         }
-        let is_tombstone = stored.head.state == DiskState::Deleted;
         // Rule `SkipTransferredTombstone`.
         if let Some(successor) = stored.head.successor.clone() {
-            if !self.release_successor(stored).await? {
-                outcome.successor = Some(successor.key);
-                return self.delete_garbage_pages(stored).await;
+            let role = self.release_successor(stored).await?;
+            if role != SuccessorRole::Released {
+                // A transfer does not change the successor's head, and the host that made it may have stopped since.
+                if is_successor_followed || role == SuccessorRole::OwnsPacks {
+                    let owner = self.follow_successors(stored, role == SuccessorRole::OwnsPacks).await?;
+                    outcome.owner = owner.filter(|_| is_successor_followed || self.scope == Scope::Scan);
+                }
+                outcome.is_settled = true;
+                return self.delete_garbage_pages(stored).await.map(|()| false);
             }
             outcome.affected_disks.push(successor.key);
-        } else if is_tombstone && stored.head.is_pin_needed() {
+        } else if stored.head.state == DiskState::Deleted && stored.head.is_pin_needed() {
             if !self.release_tombstone_snapshots(stored).await? {
-                return Ok(());
+                return Ok(false);
             } else if let Some(successor) = &stored.head.successor {
                 outcome.affected_disks.extend([successor.key.clone(), stored.key.clone()]);
-                return Ok(());
+                return Ok(false);
             }
         }
         *stored = self.load_all_snapshots(stored.clone()).await?;
-        if let Some(now) = self.find_due_expiry(&stored.head) {
-            let mut head = stored.head.clone();
-            protocol::head::mark_expired_snapshots(&mut head, now);
-            if !self.swap_head(stored, head).await? {
-                return Ok(());
-            }
-        }
+        let Some(now) = self.find_due_expiry(&stored.head) else { return Ok(true) };
+        let mut head = stored.head.clone();
+        protocol::head::mark_expired_snapshots(&mut head, now);
+        self.swap_head(stored, head).await
+    }
 
-        for _ in 0..MAX_ROUND_COUNT {
+    /// Only the holder releases the snapshots of an awake disk, and merges the runs that it has inherited.
+    fn notify_holder(self, StoredHead { key, head, .. }: &StoredHead) {
+        let collector = self.collector;
+        if head.holder.as_ref().is_some_and(|holder| collector.logs.contains(holder.log_id)) {
+            collector.state.awake_disks.deliver_notice(key);
+        } else if !self.is_dry_run {
+            collector.queue.notify_holder(key, head);
+        }
+    }
+
+    /// Keeps `stored` at the newest version that it works from. `slept_inventory` has the packs of a disk that this host has
+    /// just put to sleep.
+    async fn collect_packs(
+        self,
+        stored: &mut StoredHead,
+        mut slept_inventory: Option<Inventory>,
+        outcome: &mut DiskOutcome,
+    ) -> Result<()> {
+        let (is_tombstone, has_just_slept) = (stored.head.state == DiskState::Deleted, slept_inventory.is_some());
+        for round in 0..=MAX_ROUND_COUNT {
             let releases =
                 if is_tombstone { Default::default() } else { self.find_released_snapshots(&stored.head).await? };
             if !releases.is_empty() {
@@ -138,77 +183,54 @@ impl<'a> GcContext<'a> {
                     break;
                 }
             }
+            let (mut roots, inventory) = self.delete_garbage(stored, slept_inventory.take(), outcome).await?;
             let head = &stored.head;
-            let (mut roots, inventory) = self.delete_garbage(stored, outcome).await?;
             if !head.is_pin_needed() {
                 return self.finalize_tombstone(stored.clone(), outcome).await;
             } else if is_tombstone {
                 break;
             }
-
-            // Until a merge that is due, much of what counts as live may have been overwritten.
-            let unmerged_pack = find_unmerged_pack(head, &roots)
-                .or_else(|| find_erasure_pack(head, &roots))
-                .or_else(|| roots.find_outweighed_pack(&self.collector.config, &head.manifest));
-            let is_merge_due =
-                unmerged_pack.is_some() || roots.find_due_run(&self.collector.config.index, &head.manifest).is_some();
-            // After a crash, the watermark is behind.
-            let has_orphans = inventory.keys().any(|pack| !roots.contains(*pack));
-            let mut pinned_ids = BTreeSet::new();
-            let prefixes = match unmerged_pack {
-                Some(_) => Prefixes::new(),
-                None => self.find_snapshot_merges(head, &roots, MergeCriterion::BlocksOrBytes, &mut pinned_ids).await?,
-            };
-            let is_merge_due = is_merge_due || !prefixes.is_empty();
-            let mut victims = match is_merge_due {
-                true => Vec::new(),
-                false => self.select_victims(head, &mut roots, &inventory, &mut pinned_ids).await?,
-            };
-            if victims.is_empty() && !is_merge_due && !has_orphans {
-                // A later pass has to measure the retention of a soft-deleted disk.
-                outcome.is_settled =
-                    head.state == DiskState::Live && !head.snapshots.iter().any(Snapshot::is_awaiting_release);
-                outcome.next_expiry = protocol::head::find_next_expiry(head);
+            let next_expiry = protocol::head::find_next_expiry(head).filter(|_| head.state == DiskState::Live);
+            self.update_follow_up(|follow_up| follow_up.next_expiry = next_expiry);
+            let Some(plan) = self.plan_maintenance(head, &mut roots, &inventory).await? else {
+                outcome.is_settled = !head.snapshots.iter().any(Snapshot::is_awaiting_release);
                 break;
-            }
+            };
+            let (config, head_key) = (&self.collector.config.gc, HeadStore::format_key(&stored.key));
             if self.is_dry_run {
-                self.estimate_compaction(&victims);
-                break;
-            }
+                self.estimate_compaction(&plan.victims);
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
-            let is_released = !protocol::head::may_be_reattached(head);
-            if !is_released && self.observe_version(&stored.key, &stored.etag) < config.reattach_timeout {
-                break;
+            } else if protocol::head::may_be_reattached(head)
+                && !self.has_expired(&head_key, &stored.etag, config.reattach_timeout)
+            {
+            } else if has_just_slept || round == MAX_ROUND_COUNT {
+                // A wake or a purge often follows a sleep, and would discard the work.
+                let epoch = Some(head.epoch).filter(|_| head.state == DiskState::Live);
+                self.collector
+                    .queue
+                    .defer_entry(GcEntry { epoch, ..GcEntry::from_key(&stored.key) }, config.pass_interval);
             } else if self.is_maintenance_deferred {
-                self.collector.request_maintenance(&stored.key);
-                break;
-            }
-            if has_abandoned_copies(&inventory, &roots, &victims) {
-                victims.clear();
-            }
-            // Erasing inherited packs may copy the whole disk, which one swap per second would draw out.
-            let is_relocated =
-                is_relocation_needed(&victims, &roots) || victims.iter().all(|victim| victim.pack.disk_id != head.id);
-            let is_done = match is_relocated {
-                _ if !prefixes.is_empty() => self.merge_snapshots(stored, prefixes, pinned_ids).await?,
-                _ if victims.is_empty() => {
-                    let _permit = self.collector.state.sleeping_steps.acquire().await;
-                    let rewrite =
-                        Rewrite { evacuated_packs: unmerged_pack.into_iter().collect(), ..Rewrite::default() };
-                    self.publish_rewrite(stored, rewrite).await?
+                outcome.is_maintenance_due = true;
+            } else {
+                outcome.has_unpublished_uploads = true;
+                if self.run_maintenance(stored, &roots, &inventory, plan).await? {
+                    outcome.has_unpublished_uploads = false;
+                    continue;
                 }
-                true => self.relocate_victims(stored, &roots, victims, pinned_ids).await?,
-                false => self.maintain_disk(stored, &roots, victims).await?,
-            };
-            if !is_done {
-                break;
             }
+            break;
         }
         Ok(())
     }
 
     /// Deletes the objects that `stored` owns and shows to be garbage. Returns its roots, and the packs that remain.
-    async fn delete_garbage(self, stored: &StoredHead, outcome: &mut DiskOutcome) -> Result<(Roots, Inventory)> {
+    /// `own_packs` replaces the listing of a disk that has inherited none.
+    async fn delete_garbage(
+        self,
+        stored: &StoredHead,
+        own_packs: Option<Inventory>,
+        outcome: &mut DiskOutcome,
+    ) -> Result<(Roots, Inventory)> {
         self.delete_garbage_pages(stored).await?;
         let head = &stored.head;
         // A damaged ancestor does not keep the disk's own garbage stored.
@@ -216,7 +238,13 @@ impl<'a> GcContext<'a> {
         let mut roots = Roots::new(head, inherited.as_deref().unwrap_or_default());
         roots.ancestor_preconditions = self.create_preconditions(inherited.as_deref().unwrap_or_default());
         let disk_ids = roots.disk_ids.clone();
-        let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), self.list_packs(&disk_ids));
+        let list_packs = async {
+            match own_packs.filter(|_| disk_ids.len() == 1) {
+                Some(inventory) => inventory,
+                None => self.list_packs(&disk_ids).await,
+            }
+        };
+        let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), list_packs);
         result?;
         let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
         self.delete_objects(
@@ -257,121 +285,22 @@ impl<'a> GcContext<'a> {
             stored.head = head;
             return Ok(Some(true));
         }
-        self.charge_writes(PUT_COST).await;
+        // The steps of a purge are as frequent as the requests of users, and each costs the store what a DELETE does.
+        self.charge_writes(if head.state == DiskState::Deleted { 1 } else { PUT_COST }).await;
         // A restored bucket can have this version of the head, with other pins and without the uploaded packs.
         let swap = self.collector.heads.swap_head(self.get_requester(), stored, head);
         let Some(write) = self.collector.logs.run_while_continuous(self.start_time, swap).await? else {
             return Ok(None);
         };
-        let HeadWrite::Written(written) = write? else { return Ok(Some(false)) };
+        let HeadWrite::Written(written) = write? else {
+            self.update_follow_up(|follow_up| follow_up.has_failed = true);
+            return Ok(Some(false));
+        };
         *stored = written;
         // A page of a tombstone may be damaged, and need never be read.
         if stored.head.state != DiskState::Deleted {
             *stored = self.load_all_snapshots(stored.clone()).await?;
         }
         Ok(Some(true))
-    }
-
-    /// Empties `victims`, which snapshots may reference, with one swap. Returns false if it was preempted.
-    async fn relocate_victims(
-        self,
-        stored: &mut StoredHead,
-        roots: &Roots,
-        victims: Vec<Victim>,
-        pinned_ids: BTreeSet<SnapshotId>,
-    ) -> Result<bool> {
-        let _permit = self.collector.state.relocations.acquire().await;
-        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
-        let mut sink = PackSink::new(self.get_maintenance_writer(), &allocate_pack);
-        let relocation = self.relocate_blocks(&sink, &stored.head, roots, victims, pinned_ids).await?;
-        let substitution = self.prepare_substitution(&mut sink, &stored.head, roots, &relocation).await?;
-        sink.finish().await;
-        let is_published = self.publish_substitution(stored, &substitution).await?;
-        self.update_reports(|report| report.moved_bytes += if is_published { relocation.get_moved_bytes() } else { 0 });
-        Ok(is_published)
-    }
-
-    async fn merge_snapshots(
-        self,
-        stored: &mut StoredHead,
-        prefixes: Prefixes,
-        pinned_ids: BTreeSet<SnapshotId>,
-    ) -> Result<bool> {
-        let _permit = self.collector.state.relocations.acquire().await;
-        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
-        let sink = PackSink::new(self.get_maintenance_writer(), &allocate_pack);
-        let substitution = self.merge_prefixes(sink, prefixes, pinned_ids).await?;
-        self.publish_substitution(stored, &substitution).await
-    }
-
-    async fn publish_substitution(self, stored: &mut StoredHead, substitution: &Substitution) -> Result<bool> {
-        self.charge_writes(2 * PUT_COST).await;
-        let (mut head, wake_nonce) = (stored.head.clone(), self.collector.environment.generate_random());
-        protocol::head::publish_maintenance(&mut head, stored.head.manifest.clone(), wake_nonce);
-        protocol::head::substitute_runs(&mut head, substitution);
-        Box::pin(self.swap_rewritten_head(stored, head)).await
-    }
-
-    fn get_maintenance_writer(self) -> PackWriter<'a> {
-        PackWriter { packs: &self.collector.packs, requester: self.get_requester(), is_cached: false }
-    }
-
-    fn allocate_maintenance_pack(self, head: &Head) -> PackId {
-        let position = protocol::head::get_maintenance_position(head, self.collector.environment.generate_random());
-        PackId { disk_id: head.id, position }
-    }
-
-    fn estimate_compaction(self, victims: &[Victim]) {
-        self.update_reports(|report| {
-            report.deleted_object_count += victims.len() as u64;
-            report.deleted_bytes += victims.iter().map(|victim| victim.size).sum::<u64>();
-            report.moved_bytes += victims.iter().map(|victim| victim.live_bytes).sum::<u64>();
-        });
-    }
-
-    /// Empties `victims`, which only the current content references. Returns false if it was preempted.
-    async fn maintain_disk(mut self, stored: &mut StoredHead, roots: &Roots, victims: Vec<Victim>) -> Result<bool> {
-        let _permit = self.collector.state.sleeping_steps.acquire().await;
-        let mut plan = self.plan_compaction(get_own_runs(&roots.disk_ids, &stored.head.manifest), &[], victims).await?;
-        let (mut delay, mut evacuated_packs) = (Duration::ZERO, BTreeSet::new());
-        while let Some(victims) = plan.take_step(self.collector.config.pack_size) {
-            tokio::time::sleep(std::mem::replace(&mut delay, STEP_INTERVAL)).await;
-            let live_bytes = self.charge_step(&victims).await;
-            let mut rewrite = self.prepare_rewrite(&stored.head.manifest, &victims).await?;
-            // Releasing packs may take a merge of the whole manifest, so only the last step does it.
-            evacuated_packs.append(&mut rewrite.evacuated_packs);
-            if plan.is_empty() {
-                rewrite.evacuated_packs.append(&mut evacuated_packs);
-            }
-            if !self.publish_rewrite(stored, rewrite).await? {
-                return Ok(false);
-            }
-            self.update_reports(|report| report.moved_bytes += live_bytes);
-            // The next step relies only on its own packs, and on a version of the head that has no holder.
-            self = self.restart();
-        }
-        Ok(true)
-    }
-
-    /// A wake, a checkpoint and a sleep in one swap, so that the disk is never held and any other swap preempts it.
-    /// It merges the runs that are due, and raises the watermark.
-    async fn publish_rewrite(self, stored: &mut StoredHead, rewrite: Rewrite) -> Result<bool> {
-        let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
-        let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
-        let writer = self.get_maintenance_writer();
-        let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
-        let base = Manifest::new(head.manifest.clone());
-        let changes = select_unchanged(&collector.packs.pages, requester, &base, moved).await?;
-        let mut sink = PackSink::new(writer, &allocate_pack);
-        let mut manifest = update_manifest(&mut sink, &base.reference, &changes, &rewrite.evacuated_packs).await?;
-        if let Some((_, history)) = &rewrite.history {
-            manifest.history = Some(sink.append_payload(history));
-        }
-        if manifest != base.reference {
-            self.charge_writes(2 * PUT_COST).await;
-        }
-        sink.finish().await;
-        protocol::head::publish_maintenance(&mut head, manifest, collector.environment.generate_random());
-        Box::pin(self.swap_rewritten_head(stored, head)).await
     }
 }

@@ -34,7 +34,7 @@ impl GcContext<'_> {
     pub(super) async fn list_garbage_pages(self, stored: &StoredHead) -> Result<Vec<(String, u64)>> {
         let (head, mut garbage) = (&stored.head, Vec::new());
         // If the swap that was to publish a disk's first page fails, that page stays until the next one, or the delete.
-        if head.paged_snapshots.is_none() && head.state != DiskState::Deleted {
+        if head.paged_snapshots.is_none() && head.state != DiskState::Deleted || self.is_without_snapshots(head) {
             return Ok(garbage);
         }
         let referenced = self.collector.heads.list_snapshot_objects(self.get_requester(), stored).await?;

@@ -1,37 +1,36 @@
 //! Measures for how long one version of an object has stayed current, which decides every timeout of GC.
 
-use std::hash::Hash;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use wakedisk_store::ETag;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::compute_hash;
+/// Entries of the queue store the result, so it must be the same in every build.
+pub(super) fn hash_version(object_key: &str, etag: &ETag) -> u64 {
+    xxh3_64(format!("{object_key}{}", etag.0.trim_matches('"')).as_bytes())
+}
 
 struct Timer {
-    etag_hash: u64,
-    started_at: Instant,
+    /// As of `observed_at`.
+    elapsed: Duration,
     observed_at: Instant,
 }
 
-/// One timer of 48 bytes for each object that waits for a timeout, by the hash of its id. There is no capacity, because
-/// a timer that is evicted in every pass never expires.
+/// The timers that this host has recently observed, by [`hash_version`]. The queue has the others. There is no capacity,
+/// because a timer that is evicted between any two observations never expires.
 #[derive(Default)]
 pub(super) struct VersionTimers(Mutex<FxHashMap<u64, Timer>>);
 
 impl VersionTimers {
-    /// Records that `object_id` has the version `etag`, and returns the time since that was first recorded.
-    pub fn observe_version(&self, object_id: impl Hash, etag: &ETag) -> Duration {
-        let (etag_hash, now, mut timers) = (compute_hash(etag), Instant::now(), self.0.lock());
-        let timer =
-            timers.entry(compute_hash(object_id)).or_insert(Timer { etag_hash, started_at: now, observed_at: now });
-        if timer.etag_hash != etag_hash {
-            (timer.etag_hash, timer.started_at) = (etag_hash, now);
-        }
-        timer.observed_at = now;
-        now - timer.started_at
+    /// Records that the version was current at least `min_elapsed` ago, and returns the time since it is known to have been.
+    pub fn observe_version(&self, version_hash: u64, min_elapsed: Duration) -> Duration {
+        let (now, mut timers) = (Instant::now(), self.0.lock());
+        let timer = timers.entry(version_hash).or_insert(Timer { elapsed: min_elapsed, observed_at: now });
+        *timer = Timer { elapsed: min_elapsed.max(timer.elapsed + (now - timer.observed_at)), observed_at: now };
+        timer.elapsed
     }
 
     /// Removes the timers that have not been observed for longer than `max_idle_duration`.
@@ -50,10 +49,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn keeps_every_timer_that_a_pass_observes() {
-        let (timers, etag) = (VersionTimers::default(), ETag("version".to_owned()));
+        let timers = VersionTimers::default();
         for pass_index in 0..3 {
-            let is_running = |object_id| timers.observe_version(object_id, &etag) == pass_index * MINUTE;
-            assert!((0..300_000_u32).all(is_running), "pass_index={pass_index}");
+            let is_running = |version_hash| timers.observe_version(version_hash, Duration::ZERO) == pass_index * MINUTE;
+            assert!((0..300_000).all(is_running), "pass_index={pass_index}");
             timers.remove_idle_timers(Duration::ZERO);
             tokio::time::advance(MINUTE).await;
         }
@@ -61,13 +60,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn restarts_for_another_version_and_removes_idle_timers() {
-        let (timers, [first, second]) = (VersionTimers::default(), ["1", "2"].map(|text| ETag(text.to_owned())));
-        for object_id in ["changed", "unchanged", "purged"] {
-            timers.observe_version(object_id, &first);
+        let timers = VersionTimers::default();
+        let observe =
+            |key, etag: &str| timers.observe_version(hash_version(key, &ETag(etag.to_owned())), Duration::ZERO);
+        for key in ["changed", "unchanged", "purged"] {
+            observe(key, "1");
         }
         tokio::time::advance(2 * MINUTE).await;
-        assert_eq!(timers.observe_version("changed", &second), Duration::ZERO);
-        assert_eq!(timers.observe_version("unchanged", &first), 2 * MINUTE);
+        assert_eq!(observe("changed", "2"), Duration::ZERO);
+        assert_eq!(observe("unchanged", "\"1\""), 2 * MINUTE);
         timers.remove_idle_timers(MINUTE);
         assert_eq!(timers.0.lock().len(), 2);
     }

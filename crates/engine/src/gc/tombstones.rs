@@ -2,13 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::Head;
+use wakedisk_format::{DiskState, Head, Parent};
 
 use super::pins::NeededPin;
 use super::{DiskOutcome, GcContext};
 use crate::bucket::{DeleteError, PinCursor, SnapshotQuery, StoredHead, has_confirmed_packs};
 use crate::error::Result;
 use crate::protocol;
+
+/// What a tombstone still needs its successor for.
+#[derive(PartialEq, Eq)]
+pub(super) enum SuccessorRole {
+    /// The tombstone no longer has one.
+    Released,
+    OwnsPacks,
+    /// The tombstone has no packs, but its ancestors may.
+    OwnsAncestors,
+}
 
 impl GcContext<'_> {
     /// Transfers the packs of the tombstone `stored` to the owner of its only pin, or else drops its snapshots that have
@@ -33,20 +43,20 @@ impl GcContext<'_> {
         self.swap_head(stored, head).await
     }
 
-    /// Removes the successor of `stored` if it can name no pack of that disk or its ancestors. Returns whether it did.
-    pub(super) async fn release_successor(self, stored: &mut StoredHead) -> Result<bool> {
+    /// Removes the successor of `stored` if it can name no pack of that disk or its ancestors.
+    pub(super) async fn release_successor(self, stored: &mut StoredHead) -> Result<SuccessorRole> {
         let mut head = stored.head.clone();
         if !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty() {
             self.charge_operations(3).await;
             if has_confirmed_packs(&self.collector.store, self.get_requester(), head.id).await? {
-                return Ok(false);
+                return Ok(SuccessorRole::OwnsPacks);
             } else if self.has_ancestors(&head).await? {
                 // Only its pin is still needed. Whoever finalizes its parent or its successor collects it again.
-                return self.remove_index_entries(stored, true).await.map(|()| false);
+                return self.remove_index_entries(stored, true).await.map(|()| SuccessorRole::OwnsAncestors);
             }
         }
         protocol::head::release_successor(&mut head);
-        self.swap_head(stored, head).await
+        Ok(if self.swap_head(stored, head).await? { SuccessorRole::Released } else { SuccessorRole::OwnsAncestors })
     }
 
     /// See [`crate::bucket::HeadIndex::remove_entries`].
@@ -72,11 +82,35 @@ impl GcContext<'_> {
     pub(super) async fn finalize_tombstone(self, mut stored: StoredHead, outcome: &mut DiskOutcome) -> Result<()> {
         let head = stored.head.clone();
         self.delete_tombstone_pins(&stored).await?;
+        if let Some(parent) = &head.parent
+            && self.is_parent_affected(&head, parent).await
+        {
+            // The final tombstone does not name its parent.
+            self.store_intent(&parent.key).await;
+            outcome.affected_disks.push(parent.key.clone());
+        }
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }
-        self.remove_index_entries(&stored, false).await?;
-        outcome.affected_disks.extend(head.parent.map(|parent| parent.key));
-        Ok(())
+        self.remove_index_entries(&stored, false).await
+    }
+
+    /// Returns whether the deletion of the pins of `head` may have released a snapshot of `parent`. That precedes this read,
+    /// so whoever marks the snapshot later finds no pin.
+    async fn is_parent_affected(self, head: &Head, parent: &Parent) -> bool {
+        if !self.is_without_snapshots(head) {
+            return true;
+        }
+        self.charge_operations(1).await;
+        let (heads, requester) = (&self.collector.heads, self.get_requester());
+        let read_parent = async {
+            heads
+                .load_snapshot_by_id(requester, heads.resolve_head(requester, &parent.key).await?, parent.snapshot_id)
+                .await
+        };
+        !read_parent.await.is_ok_and(|StoredHead { head, .. }| {
+            head.state == DiskState::Live
+                && head.find_snapshot(parent.snapshot_id).is_some_and(|snapshot| !snapshot.is_awaiting_release())
+        })
     }
 }

@@ -23,9 +23,7 @@ impl DiskManager {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        let stored = self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await?;
-        self.collector.request_collection(&stored.key);
-        Ok(())
+        self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await.map(drop)
     }
 
     pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {

@@ -5,7 +5,7 @@ mod reader;
 use std::ops::Range;
 
 use bytes::Bytes;
-use wakedisk_format::{CHUNK_SIZE, DiskName, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_format::{CHUNK_SIZE, DiskName, GcEntry, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
 use self::reader::ExportReader;
@@ -65,6 +65,8 @@ impl DiskManager {
                 }
             },
         };
+        // GC releases the pin if the export is abandoned.
+        self.heads.gc_queue.store_intent(GcEntry { pin: Some(pin), ..GcEntry::from_key(&source.key) }).await;
         let id = ExportId { key: source.key, pin };
         let reader = self.open_export(&id).await?;
         let (size, manifest) = (reader.snapshot.size, Manifest::new(reader.snapshot.manifest.clone()));

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{DiskState, Features, Head, LogDescriptor, LogState};
+use wakedisk_format::{DiskState, Features, GcEntry, Head, LogDescriptor, LogState};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
@@ -85,6 +85,10 @@ impl Finalizer<'_> {
             }
             result => result?,
         }
+        // Hosts of 0.4.0 have enqueued nothing, and the passes that found their work end with the finalization.
+        let queue = &self.manager.heads.gc_queue;
+        queue.defer_entry(GcEntry::from_key(key), Duration::ZERO);
+        queue.store_deferred_entries().await;
         self.report.lock().examined_disk_count += 1;
         Ok(())
     }

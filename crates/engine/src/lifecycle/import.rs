@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
-use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, Head, ManifestRef, PackId, PackPosition};
+use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, GcEntry, Head, ManifestRef, PackId, PackPosition};
 use wakedisk_store::{Class, Requester};
 
 use super::create::check_disk_size;
@@ -58,6 +58,8 @@ impl DiskManager {
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
+        // GC cancels the import if it is abandoned.
+        self.heads.gc_queue.store_intent(GcEntry::from_key(&stored.key)).await;
         let (info, manifest) = (DiskInfo::from(&stored), ManifestRef::default());
         let state = ImportState {
             stored,

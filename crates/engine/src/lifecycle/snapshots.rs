@@ -202,9 +202,7 @@ impl DiskManager {
                 mark(head, are_pages_loaded)
             })
         };
-        let stored = retry_without_pages(query, edit).await?;
-        self.collector.request_collection(&stored.key);
-        Ok(())
+        retry_without_pages(query, edit).await.map(drop)
     }
 
     /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
@@ -223,7 +221,6 @@ impl DiskManager {
         };
         let edit = |query| self.replace_content(disk_name, "restore", query, restore.clone());
         let stored = retry_without_pages(query, edit).await?;
-        self.collector.request_collection(&stored.key);
         Ok(DiskInfo::from(&stored))
     }
 }

@@ -113,7 +113,6 @@ impl DiskManager {
             protocol::head::delete_disk(&mut head);
             stored = self.heads.swap_head(requester, &stored, head).await?.into_current();
         }
-        self.collector.request_collection(&stored.key);
         match stored.head.state {
             DiskState::Deleted
                 if stored.head.id == disk_id || soft_deletion::is_replacement_tombstone(&stored.head) =>
@@ -278,7 +277,6 @@ impl Undelete {
 
     async fn link(&self, source: &StoredHead, reservation: &StoredHead) -> Result<Move> {
         let current = self.manager.heads.complete_undelete(Class::Control.into(), source, reservation).await?;
-        self.manager.collector.request_collection(&source.key);
         Ok(if current.head.id == source.head.id { Move::Finished(current.into()) } else { Move::Outdated })
     }
 

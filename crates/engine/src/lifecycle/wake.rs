@@ -137,8 +137,9 @@ impl DiskManager {
     /// `stored` names `log` as the holder, and `prefetch` has its manifest.
     pub(super) fn start_disk(&self, stored: StoredHead, log: Arc<Log>, prefetch: WakePrefetch) -> Arc<Disk> {
         let (services, manifest) = (self.disk_services.clone(), prefetch.manifest.clone());
+        let head = stored.head.clone();
         let disk = Disk::open(services, self.checkpointer_services.clone(), stored, manifest, log);
-        self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone()));
+        self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone(), &head));
         disk.adopt_prefetch(prefetch);
         self.disks.insert(disk.clone());
         disk

@@ -35,12 +35,6 @@ pub(crate) fn soft_delete_disk(head: &mut Head, deleted_at: u64, retention: Dura
     replace_attachment(head, Attachment { id: 0.into(), wake_nonce: 0 });
 }
 
-/// Rules `IgnoreWallClock` and `MeasureRetentionPerVersion`: `elapsed` is the monotonic time since the caller first
-/// read this version of `head`.
-pub(crate) fn deduct_retention(head: &mut Head, elapsed: Duration) {
-    head.retention_millis = head.retention_millis.saturating_sub(elapsed.as_millis().saturating_as());
-}
-
 /// Returns `source` as a live head.
 pub(crate) fn create_undeleted_head(source: Head) -> Head {
     Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, holder: None, ..source }

@@ -225,6 +225,7 @@ impl Machine<'_> {
         tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
         recoverer.counters.recovery_count.fetch_add(1, Relaxed);
         recoverer.start_clean_up(log_id);
+        recoverer.heads.gc_queue.defer_recovered_log(log_id);
         Ok(State::Recovered(stored.descriptor))
     }
 }

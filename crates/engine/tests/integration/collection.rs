@@ -35,7 +35,7 @@ async fn reports_in_a_dry_run_what_it_then_deletes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn shares_disks_between_hosts_and_only_lists_unchanged_ones() {
+async fn shares_disks_between_hosts_and_then_only_polls_the_queue() {
     let cluster = Cluster::default();
     let writer = cluster.start_host().await;
     let prepare_disk = async |index: usize| {
@@ -46,24 +46,25 @@ async fn shares_disks_between_hosts_and_only_lists_unchanged_ones() {
             writer.delete_disk(&name).await;
         }
     };
-    join_all((0..60).map(prepare_disk)).await;
+    join_all((0..600).map(prepare_disk)).await;
     writer.engine.shut_down().await.unwrap();
     let start_host = |_| cluster.start_configured_host(|config| config.gc.audit_interval = Duration::MAX);
     let hosts = join_all((0..3).map(start_host)).await;
-    sleep_seconds(60).await;
+    hosts.iter().for_each(|host| host.connection.set_latency(20..200));
+    sleep_seconds(120).await;
 
-    assert_eq!(cluster.count_objects("packs/"), 30);
+    assert_eq!(cluster.count_objects("packs/"), 300);
     let get_examined_count = |host: &Host| host.get_metric("gc_examined_disks");
-    assert_eq!(hosts.iter().map(get_examined_count).sum::<f64>(), 60.0);
+    // Each of the 1,200 sleeps and 300 purges has an entry.
+    assert_eq!(hosts.iter().map(get_examined_count).sum::<f64>(), 1500.0);
     assert!(hosts.iter().all(|host| get_examined_count(host) > 0.0));
 
     let requests = hosts[0].record_requests();
     sleep_seconds(100).await;
     let mut requests = requests.lock().clone();
     requests.retain(|(_, key)| !key.starts_with("logs/") && !key.starts_with("hosts/"));
-    let pass = ["heads/", "pins/"].map(|prefix| (Method::List, prefix.to_owned()));
-    assert!(pass.iter().all(|request| requests.contains(request)), "requests={requests:?}");
-    assert!(requests.iter().all(|request| pass.contains(request)), "requests={requests:?}");
+    assert!(requests.contains(&(Method::List, "gc/queue/".to_owned())), "requests={requests:?}");
+    assert!(requests.iter().all(|(_, key)| key.starts_with("gc/")), "requests={requests:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,8 +78,8 @@ async fn stays_within_the_rate_limit() {
     }
     let start_time = Instant::now();
     assert_eq!(host.collect_garbage().await.deleted_object_count, 10_000);
-    // The clock is simulated. The default limit is 200 per second.
-    assert!((49..60).contains(&start_time.elapsed().as_secs()), "elapsed={:?}", start_time.elapsed());
+    // The clock is simulated. The default limit is 300 per second.
+    assert!((33..40).contains(&start_time.elapsed().as_secs()), "elapsed={:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_engine::GcOptions;
+use wakedisk_format::Head;
 use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, Gate, Host, Image, parse_name, sleep_seconds};
@@ -59,9 +60,11 @@ async fn holder_with_a_head_older_than_a_shortcut_keeps_inherited_packs() {
     let (host, mut image) = create_fork_chain(&cluster).await;
     let holder = cluster.start_collecting_host().await;
     let disk = holder.wake_disk("live").await;
-    // From then on, the holder reads the parent only in its periodic collection, after it has loaded its head.
+    // From then on, the holder reads the parent only in a collection, after it has loaded its head.
     sleep_seconds(100).await;
     let parent_read = holder.hold_requests(Method::Get, "heads/third/");
+    holder.create_snapshot("live", "trigger").await;
+    holder.delete_snapshot("live", "trigger").await;
     parent_read.wait_until_reached().await;
     image.write_blocks(&disk, 1024..1124).await;
     holder.create_snapshot("live", "checkpoint").await;
@@ -79,6 +82,8 @@ async fn closing_attachment_keeps_the_packs_that_the_next_one_has_inherited() {
     let image = host.create_filled_disk("parent", 64).await;
     host.create_snapshot("parent", "forked").await;
     host.create_fork("fork", "parent", "forked").await;
+    // The first holder of a disk does not list its packs.
+    host.update_disk("fork", &image, []).await;
     let holder = cluster.start_configured_host(|config| config.gc.awake_interval = awake_interval).await;
     [&host, &holder].iter().for_each(|host| host.connection.set_latency(1..2));
     holder.wake_disk("fork").await;
@@ -112,4 +117,35 @@ async fn closing_attachment_keeps_the_packs_that_the_next_one_has_inherited() {
     drop(tokio::join!(holder.engine.sleep_disk(&name), wake_again));
     holder.sleep_disk("renamed").await;
     cluster.assert_content("renamed", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_a_late_upload_to_an_ancestor_that_a_shortcut_skips() {
+    let cluster = Cluster::default();
+    let (host, image) = create_fork_chain(&cluster).await;
+    let late_key = format!("packs/{}/{:016x}-{:016x}", read_head(&cluster, "second").id, 2, u64::MAX);
+    let image = host.update_disk("live", &image, 1024..1124).await;
+    purge_ancestors(&cluster, &host).await;
+    cluster.store.set_object(&late_key, Some("late".into()));
+    host.collect_garbage().await;
+    assert_eq!(cluster.store.get_object(&late_key), None);
+    cluster.assert_content("live", &image).await;
+}
+
+/// Release 0.3.0 could write such a shortcut.
+#[tokio::test(start_paused = true)]
+async fn keeps_the_referenced_packs_of_an_ancestor_that_a_shortcut_skips() {
+    let cluster = Cluster::default();
+    let (host, image) = create_fork_chain(&cluster).await;
+    for name in ["base", "second", "third"] {
+        host.delete_disk(name).await;
+    }
+    // GC copies no data of a disk that is awake.
+    let disk = host.wake_disk("live").await;
+    host.collect_garbage().await;
+    let (key, shortcut) = ("heads/third/00000000", read_head(&cluster, "second").parent);
+    cluster.store.set_object(key, Some(Head { shortcut, ..read_head(&cluster, "third") }.encode(key)));
+    host.collect_garbage().await;
+    assert!(cluster.count_objects(&format!("packs/{}/", read_head(&cluster, "second").id)) > 0);
+    image.assert_equal(&disk).await;
 }

@@ -391,6 +391,8 @@ async fn keeps_the_deleted_snapshot_of_a_restored_fork() {
         host.update_disk("parent", &image, 0..16).await;
         host.delete_snapshot("parent", "base").await;
         host.collect_garbage().await;
+        // The collection below must reach its swap while the last heartbeat is recent.
+        host.connection.set_latency(1..2);
         refuse_requests(&host, Method::Put, "logs/").wait_until_reached().await;
         let backup = cluster.store.copy();
         if !is_last_heartbeat_in_backup {

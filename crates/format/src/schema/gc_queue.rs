@@ -3,6 +3,8 @@
 use super::{DiskKeyMessage, Wire, convert_field, require_field};
 use crate::{FormatError, GcAudit, GcBatch, GcClock, GcEntry, GcScan, GcTimer, PinId};
 
+type IdBytes = Vec<u8>;
+
 define_message!(GcClock => GcClockMessage {
     #[prost(fixed64, tag = "1")] id: u64,
     #[prost(uint64, tag = "2")] time: u64,
@@ -27,6 +29,8 @@ define_message!(GcEntry => GcEntryMessage {
     #[prost(uint64, optional, tag = "3")] epoch: Option<u64>,
     #[prost(message, repeated, tag = "4")] timers: Vec<GcTimerMessage>,
     #[prost(uint32, tag = "5")] failure_count: u32,
+    #[prost(uint64, optional, tag = "6")] expires_at: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = "7")] recovered_log: Option<IdBytes>,
 });
 
 define_message!(GcBatch => GcBatchMessage {

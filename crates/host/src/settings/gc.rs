@@ -15,7 +15,7 @@ pub struct GcSettings {
     #[arg(default_value_t = GcConfig::default().rate as usize)]
     #[arg(help_heading = "Limits")]
     gc_rate: usize,
-    /// Time between GC passes over this host's share of the sleeping and deleted disks
+    /// Delay of GC's work that is not urgent, such as compacting a disk after its sleep. Its queue is polled five times as often
     #[arg(long, env = "WAKEDISK_GC_INTERVAL", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = humantime::format_duration(GcConfig::default().pass_interval).to_string())]
     gc_interval: Duration,

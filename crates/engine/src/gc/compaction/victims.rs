@@ -145,14 +145,16 @@ impl GcContext<'_> {
         Ok(choose_victims(&immovable, current_page_bytes + snapshot_page_bytes))
     }
 
-    /// Returns the packs that the owner of a pin can name.
+    /// Returns the packs that the owner of a pin can name. A snapshot that has just been deleted is about to be released,
+    /// and a disk with rolling snapshots may always have one.
     async fn load_immovable_packs(
         self,
         head: &Head,
         roots: &Roots,
         pinned_ids: &BTreeSet<SnapshotId>,
     ) -> Result<PackUsage> {
-        let is_immovable = |snapshot: &&Snapshot| snapshot.is_awaiting_release() || pinned_ids.contains(&snapshot.id);
+        let is_immovable =
+            |snapshot: &&Snapshot| snapshot.previous_manifest.is_some() || pinned_ids.contains(&snapshot.id);
         let manifests = head.snapshots.iter().filter(is_immovable).flat_map(Snapshot::iter_manifests).collect();
         Ok(self.add_usage(CombinedUsage::default(), &roots.disk_ids, manifests).await?.max_usage)
     }

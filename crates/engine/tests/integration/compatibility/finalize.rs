@@ -208,3 +208,31 @@ async fn replaces_a_damaged_or_lost_format_object() {
         assert!(finalize_bucket(&host).await.unwrap().was_finalized);
     }
 }
+
+/// Purges a new disk like a host of 0.4.0, which enqueues nothing.
+async fn purge_without_entry(cluster: &Cluster, name: &str) {
+    let host = cluster
+        .start_configured_host(|config| (config.is_new_bucket_finalized, config.gc.is_enabled) = (false, false))
+        .await;
+    host.create_filled_disk(name, 1).await;
+    host.delete_disk(name).await;
+    host.engine.shut_down().await.unwrap();
+    cluster.store.list_keys("gc/queue/").iter().for_each(|key| cluster.store.set_object(key, None));
+    assert_eq!(cluster.count_objects("packs/"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn passes_find_work_without_entries_until_the_finalization_enqueues_it() {
+    let cluster = Cluster::default();
+    let host = start_unfinalized_host(&cluster).await;
+    purge_without_entry(&cluster, "before").await;
+    sleep_seconds(60).await;
+    cluster.assert_no_data();
+
+    purge_without_entry(&cluster, "during").await;
+    finalize_bucket(&host).await.unwrap();
+    let requests = host.record_requests();
+    sleep_seconds(100).await;
+    cluster.assert_no_data();
+    assert!(!requests.lock().contains(&(Method::List, keys::HEADS_PREFIX.to_owned())));
+}

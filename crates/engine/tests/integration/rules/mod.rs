@@ -5,6 +5,7 @@ mod abandonment;
 mod detection;
 mod eviction;
 mod flushes;
+mod gc_queue;
 mod head_index;
 mod holder_index;
 mod interim;

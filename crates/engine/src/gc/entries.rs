@@ -1,0 +1,98 @@
+//! Processing entries: the pin and the disk that each names, and then the disks that this has affected.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use wakedisk_format::keys::HolderEntry;
+use wakedisk_format::{DiskKey, GcEntry, LogId};
+use wakedisk_store::Class;
+
+use super::{CONCURRENT_DISK_COUNT, DiskOutcome, GcContext, Scope, compute_hash};
+use crate::protocol::head::is_held_by;
+
+impl<'a> GcContext<'a> {
+    /// Returns the entries of the disks whose merges or compactions are due, if `is_maintenance_deferred`.
+    pub(super) async fn process_entries(mut self, mut entries: BoxStream<'a, GcEntry>) -> Vec<GcEntry> {
+        let (mut maintenance_entries, mut followed_keys) = (Vec::new(), BTreeSet::<DiskKey>::new());
+        for round in 0.. {
+            // A scan of all heads reaches the successors by itself.
+            let is_successor_followed = round > 0 || self.scope == Scope::Entry;
+            let process_entry = move |entry| self.process_entry(entry, is_successor_followed);
+            let mut outcomes = entries.map(process_entry).buffer_unordered(CONCURRENT_DISK_COUNT);
+            let mut affected_disks = BTreeSet::new();
+            while let Some(outcome) = outcomes.next().await {
+                affected_disks.extend(outcome.affected_disks);
+                affected_disks.extend(outcome.owner.filter(|key| followed_keys.insert(key.clone())));
+                maintenance_entries.extend(outcome.maintenance_entry);
+            }
+            if affected_disks.is_empty() || self.is_dry_run {
+                break;
+            }
+            entries = stream::iter(affected_disks).map(|key| GcEntry::from_key(&key)).boxed();
+            // The holder of an affected disk may not know of the packs that it has just inherited.
+            self.scope = if self.scope == Scope::Scan { Scope::Entry } else { self.scope };
+        }
+        maintenance_entries
+    }
+
+    async fn process_entry(self, mut entry: GcEntry, is_successor_followed: bool) -> DiskOutcome {
+        let (collector, follow_up) = (self.collector, Mutex::default());
+        let context = GcContext { follow_up: Some(&follow_up), ..self };
+        let permit = self.is_maintenance_deferred.then(|| collector.state.examinations.acquire());
+        let _permit = OptionFuture::from(permit).await;
+        if let Some(pin) = entry.pin
+            && !context.collect_pin(pin).await
+        {
+            entry.pin = None;
+        }
+        if let Some(log_id) = entry.recovered_log {
+            self.defer_unswapped_disks(log_id).await;
+        }
+        let mut outcome = match entry.key.as_ref().filter(|_| entry.pin.is_none()) {
+            Some(key) => context.collect_disk(key, &entry, is_successor_followed).await,
+            None => DiskOutcome::default(),
+        };
+        let follow_up = follow_up.into_inner();
+        if self.is_dry_run {
+            return outcome;
+        }
+        if let Some(etag) = outcome.version.as_ref().filter(|_| outcome.is_settled || !follow_up.is_empty()) {
+            collector.record_examined_version(compute_hash((&entry.key, etag)));
+        }
+        match outcome.is_maintenance_due {
+            true => outcome.maintenance_entry = Some(GcEntry { epoch: None, expires_at: None, ..entry }),
+            false => collector.defer_follow_up(&entry, follow_up).await,
+        }
+        outcome
+    }
+
+    /// Enqueues the disks whose heads name the recovered log `log_id`. The audit finds those that cannot be read now.
+    async fn defer_unswapped_disks(self, log_id: LogId) {
+        let (collector, requester, mut after) = (self.collector, self.get_requester(), None);
+        let Ok(log) = collector.descriptors.read_descriptor(Class::Gc, log_id).await else { return };
+        let defer_disk = |entry: HolderEntry| async move {
+            self.charge_operations(1).await;
+            if let Ok(Some(stored)) = collector.heads.read_newest_head(requester, &entry.disk_name).await
+                && is_held_by(&stored.head, log_id)
+            {
+                collector.queue.defer_entry(GcEntry::from_key(&stored.key), Duration::ZERO);
+            }
+        };
+        loop {
+            self.charge_operations(1).await;
+            let host_name = Some(log.descriptor.host_name.as_str());
+            let (mut entries, is_truncated) =
+                collector.index.list_holder_page(requester, host_name, after.as_ref()).await;
+            after = entries.last().cloned();
+            entries.retain(|entry| entry.log_id == log_id);
+            stream::iter(entries).for_each_concurrent(CONCURRENT_DISK_COUNT, defer_disk).await;
+            if !is_truncated {
+                return;
+            }
+        }
+    }
+}
