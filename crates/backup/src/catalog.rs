@@ -100,8 +100,9 @@ impl Catalog {
         self.write_object(&key.format_record_key(), stored).await
     }
 
-    pub(crate) async fn delete_record(&self, key: &BackupKey) -> Result<()> {
-        let result = self.store.try_delete(Class::Gc.into(), &[key.format_record_key(), key.format_marker_key()]).await;
+    /// Needs no precondition: without its marker, only one listing can omit a record.
+    pub(crate) async fn delete_marker(&self, key: &BackupKey) -> Result<()> {
+        let result = self.store.try_delete(Class::Gc.into(), &[key.format_marker_key()]).await;
         Ok(result.map_err(|error| EngineError::Store(error.to_string()))?)
     }
 

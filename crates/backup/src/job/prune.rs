@@ -59,7 +59,12 @@ impl Job<'_> {
             Box::pin(self.save_and_prune()).await?;
         }
         if self.record.value.points.is_empty() {
-            self.worker.catalog.delete_record(self.key).await?;
+            let keys = [self.key.format_record_key(), self.key.format_marker_key()];
+            match self.record.etag.clone() {
+                // An undelete of the disk, or a restore of this bucket, can give the record restore points again.
+                Some(etag) => self.worker.engine.delete_objects_if(&keys, keys[0].clone(), etag).await?,
+                None => self.worker.catalog.delete_marker(self.key).await?,
+            }
         }
         Ok(())
     }

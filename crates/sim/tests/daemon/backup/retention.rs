@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use wakedisk_api::{BackupRestoreRequest, ErrorKind, UndeleteRequest};
 use wakedisk_block::BLOCK_BYTES;
+use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method};
 
 use super::{Options, Pair, collect_garbage, get_pack_bytes, read_disk};
 
@@ -48,6 +51,27 @@ async fn keeps_the_newest_point_of_a_purged_disk_until_keep_deleted() {
     assert_eq!((pair.list_replicas().await, pair.target_cluster.store.list_keys("backups/disks/")), (vec![], vec![]));
     collect_garbage(pair.target()).await;
     assert!(read_disk(pair.target(), "disk").await == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_delete_spares_a_record_that_a_restore_has_brought_back() {
+    let pair = Pair::start(build_options()).await;
+    pair.create_disk("disk", 10).await;
+    pair.run_backup().await;
+    let store = pair.target_cluster.store.clone();
+    let record_key = store.list_keys("backups/disks/").remove(0);
+    let (record, key, first_attempt) = (store.get_object(&record_key), record_key.clone(), CancellationToken::new());
+    let attempted = first_attempt.clone();
+    pair.target().connection.set_interceptor(move |request| {
+        (request.method == Method::Delete && request.key == key && !attempted.is_cancelled()).then_some(())?;
+        attempted.cancel();
+        Some(Fault::Refuse(StoreError::Unavailable("the store is being restored".to_owned())))
+    });
+    pair.source().client.purge_disk("disk", None).await.unwrap();
+    first_attempt.cancelled().await;
+    store.set_object(&record_key, record);
+    sleep(MINUTE / 6).await;
+    assert!(store.get_object(&record_key).is_some());
 }
 
 #[tokio::test(start_paused = true)]
