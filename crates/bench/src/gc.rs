@@ -55,7 +55,7 @@ pub struct GcArgs {
     /// Dead objects of each sleeping disk
     #[arg(long, value_name = "COUNT", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     dead_per_disk: u32,
-    /// Sum of the hosts' rate limits. The default is that of 30 hosts
+    /// Sum of the hosts' rate limits. The default is that of 20 hosts
     #[arg(long, value_name = "RATE", default_value_t = 6000, value_parser = clap::value_parser!(u32).range(1..))]
     gc_rate: u32,
     /// Number of awake disks under the flush load

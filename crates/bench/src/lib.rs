@@ -1,6 +1,7 @@
 //! Benchmarks. Each prepares a [`Setup`], applies a load, verifies the data and returns a [`Report`].
 
 mod aged;
+mod churn;
 mod compaction;
 mod faults;
 mod file_client;
@@ -76,6 +77,8 @@ enum Benchmark {
     Start(Box<start::StartArgs>),
     /// Listings, drains, fsck and finalize with millions of disks and purged names
     Scale(Box<scale::ScaleArgs>),
+    /// Latency, memory and live objects over time, while sandboxes are forked, used and purged
+    Churn(Box<churn::ChurnArgs>),
     /// Check the promises against a record of guests' requests while hosts and the store fail
     Faults(Box<faults::FaultsArgs>),
     /// Fill a running dev-store with sleeping disks and their dead objects
@@ -114,6 +117,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Fork(args) => fork::run(*args).await?,
         Benchmark::Start(args) => start::run(*args).await?,
         Benchmark::Scale(args) => scale::run(*args).await?,
+        Benchmark::Churn(args) => churn::run(*args).await?,
         Benchmark::Faults(args) => faults::run(*args).await?,
         Benchmark::Populate(args) => populate::run(*args).await?,
         Benchmark::Age(args) => aged::build::run(args).await?,

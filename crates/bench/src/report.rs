@@ -59,6 +59,11 @@ impl Report {
         self.figures.push((name.to_owned(), Figure::Latency(histogram)));
     }
 
+    /// Adds the figures of `other`, which has no ratios, with `prefix` before their names.
+    pub fn add_figures(&mut self, prefix: &str, other: Report) {
+        self.figures.extend(other.figures.into_iter().map(|(name, figure)| (format!("{prefix}{name}"), figure)));
+    }
+
     /// Adds those figures of `other` that are in `names` and are no ratios, with `prefix` before their names.
     pub fn add_selection(&mut self, prefix: &str, other: Report, names: &[&str]) {
         let selected = other

@@ -1,7 +1,7 @@
 //! `bench start`: an open loop of sandboxes, each timed from its fork or wake to its first read.
 
 mod sandbox;
-mod source;
+pub(crate) mod source;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
