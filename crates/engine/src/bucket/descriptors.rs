@@ -174,9 +174,14 @@ impl DescriptorStore {
     ) -> Result<DescriptorWrite> {
         protocol::descriptor::prepare_swap(&current.descriptor, &mut descriptor, self.environment.generate_random());
         let (log_id, key) = (current.log_id, keys::format_descriptor_key(current.log_id));
-        match self.store.swap(class.into(), &key, &current.etag, encode_object(&key, &descriptor)).await {
+        let body = encode_object(&key, &descriptor);
+        // Wakes wait for the first claim and for the last swap of a takeover.
+        let has_new_state = current.descriptor.state != descriptor.state;
+        let copy_count =
+            if has_new_state { self.hedges.choose_write_copy_count(class, &key, body.len() as u64) } else { 1 };
+        match self.store.swap_hedged(class.into(), &key, &current.etag, body, copy_count).await.0 {
             WriteOutcome::Written(etag) => {
-                if (&current.descriptor.state, &descriptor.state) == (&LogState::Active, &LogState::Sealing) {
+                if has_new_state && descriptor.state == LogState::Sealing {
                     self.record_takeover(log_id);
                 }
                 Ok(DescriptorWrite::Written(self.observe_descriptor(log_id, descriptor, etag)))

@@ -82,9 +82,14 @@ impl SlotStore {
 
     /// Returns whether `slot` has a seal afterwards, which may be that of another recoverer, in another format.
     pub async fn create_seal(&self, log_id: LogId, slot: SlotId) -> bool {
+        self.create_hedged_seal(log_id, slot, 1).await
+    }
+
+    /// Like [`Self::create_seal`], with `copy_count` requests.
+    pub async fn create_hedged_seal(&self, log_id: LogId, slot: SlotId, copy_count: usize) -> bool {
         let key = slot.format_key(log_id);
-        let seal = vec![encode_object(&key, &CommitHeader::Seal)];
-        match self.store.create(Class::Control.into(), &key, seal).await {
+        let seal = encode_object(&key, &CommitHeader::Seal);
+        match self.store.create_hedged(Class::Control.into(), &key, seal, copy_count).await {
             WriteOutcome::Conflict(object) => {
                 matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _)))
             }

@@ -247,11 +247,12 @@ impl<'a> LogRecovery<'a> {
         let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
+        let seal_copy_count = recoverer.choose_seal_copy_count(descriptor);
         let lanes = self
             .early_reads
             .listings
             .iter()
-            .map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index).await);
+            .map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index, seal_copy_count).await);
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();

@@ -101,6 +101,12 @@ impl Recoverer {
         if is_throttled { 1 } else { max_count.min(self.config.read_hedge_count).max(1) }
     }
 
+    /// Only the short lease of a log with servers ends before the seals and the copying do.
+    pub(super) fn choose_seal_copy_count(&self, descriptor: &LogDescriptor) -> usize {
+        let is_useful = !descriptor.server_groups.is_empty() && self.slots.get_store().is_write_hedging_useful();
+        if is_useful { self.config.write_hedge_count } else { 1 }
+    }
+
     /// Reads a header for `index`. A log has thousands of slots, which are too many for one thread.
     pub(super) async fn index_slot(
         &self,
@@ -115,11 +121,13 @@ impl Recoverer {
     }
 
     /// Puts a seal in the lane's first free slot, unless it has one, and adds the records from its floor on to `index`.
+    /// The seal is sent `copy_count` times.
     pub(super) async fn seal_lane(
         &self,
         log_id: LogId,
         LaneListing { lane, floor, end, last_slot, listed_at }: LaneListing,
         index: &Mutex<LogIndex>,
+        copy_count: usize,
     ) -> Result<SealedLane> {
         let (listed_end, last_commit_at) = (last_slot.map_or(floor, |(slot, _)| slot + 1), &Mutex::new(listed_at));
         let read_slot = |id: SlotId| async move {
@@ -134,7 +142,8 @@ impl Recoverer {
             index.lock().raise_group_ends(commit.group_ends);
             Ok(Some(false))
         };
-        let slot = seal_and_read_lane(&self.slots, log_id, lane, floor..floor, last_slot, read_slot).await?;
+        let slot =
+            seal_and_read_lane(&self.slots, log_id, lane, floor..floor, last_slot, copy_count, read_slot).await?;
         Ok(SealedLane { slot, last_commit_at: (slot > end).then(|| *last_commit_at.lock()) })
     }
 
@@ -155,6 +164,7 @@ pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>
     lane: usize,
     known_slots: Range<u64>,
     last_slot: Option<(u64, u64)>,
+    copy_count: usize,
     read_slot: impl Fn(SlotId) -> F,
 ) -> Result<u64> {
     let (floor, first_seal) = (known_slots.start, AtomicU64::new(u64::MAX));
@@ -182,7 +192,7 @@ pub(super) async fn seal_and_read_lane<F: Future<Output = Result<Option<bool>>>>
         // A seal counts as proof of the records below it, and a slot that has vanished may itself have been a seal.
         let start = known_slots.end.max(if is_readable { tail.end } else { tail.start });
         let mut slot = start;
-        while !slots.create_seal(log_id, SlotId { lane, slot }).await {
+        while !slots.create_hedged_seal(log_id, SlotId { lane, slot }, copy_count).await {
             slot += 1;
         }
         first_seal.fetch_min(slot, Relaxed);

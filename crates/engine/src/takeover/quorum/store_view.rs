@@ -104,8 +104,8 @@ impl StoreView {
             let listed = listing.await;
             record_progress();
             if is_own {
-                let slot =
-                    seal_and_read_lane(&slots, log_id, lane, known_slots, listed.last().copied(), &read_slot).await?;
+                let slot = seal_and_read_lane(&slots, log_id, lane, known_slots, listed.last().copied(), 1, &read_slot)
+                    .await?;
                 record_progress();
                 view.lock().slots.insert(SlotId { lane, slot }, SlotContent::Seal);
                 return Ok(());
