@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use az::StrictAs;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 use crate::semaphore::Semaphore;
 use crate::storage::AlignedBuffer;
@@ -98,7 +98,14 @@ impl Storage for FileStorage {
         self.file.write_all_at(bytes, offset)
     }
 
+    /// A sync also succeeds on a file that was deleted or truncated, whose content no later start would find.
     fn sync_writes(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data()?;
+        // A query of the timestamps would make the kernel update them on the next write.
+        let status = rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK | StatxFlags::SIZE)?;
+        if status.stx_nlink == 0 || status.stx_size < self.size {
+            return Err(io::Error::other(format!("the file `{FILE_NAME}` was deleted, replaced or truncated")));
+        }
+        Ok(())
     }
 }

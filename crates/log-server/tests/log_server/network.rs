@@ -283,3 +283,16 @@ fn data_directory_is_locked_and_its_pool_only_grows() {
     assert!(get_error(Some(64 << 20)).contains("cannot shrink"));
     assert!(get_error(Some(1)).contains("from 64 MiB"));
 }
+
+#[tokio::test]
+async fn append_to_a_deleted_or_truncated_pool_is_not_acknowledged() {
+    for damage_file in [std::fs::remove_file, |path| std::fs::write(path, "")] {
+        let directory = tempfile::tempdir().unwrap();
+        let server = Server::start(FileStorage::open(directory.path(), Some(64 << 20)).unwrap(), &CLEARTEXT).await;
+        let client = CLEARTEXT.connect(server.address);
+        let writer = open_stream(&client, 1).await;
+        damage_file(directory.path().join("segments")).unwrap();
+        client.run_request(writer.create_append(1, 100)).await.unwrap_err();
+        assert!(server.task.await.unwrap().unwrap_err().to_string().contains("deleted, replaced or truncated"));
+    }
+}
