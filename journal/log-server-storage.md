@@ -43,7 +43,11 @@ runs the handler on the task that reads the socket. Large batches, reads and con
 | As built | 260 to 294 | 0.35 | |
 | With TLS | 295 to 322 | 0.35 | |
 | `O_DSYNC` instead of `fdatasync` | 281 to 310 | 0.34 | No gain: without FUA the kernel sends the same two commands |
-| Polling the socket for 300 µs before blocking | 236 to 273 | 0.55 | Not kept |
+| Polling the socket for 300 µs before blocking | 236 to 273 | 0.55 | Not kept: see below |
+
+Polling gains about 30 µs while cores are idle. With twice as many runnable threads as cores, a guest's serial flush
+through three polling servers (1 ms of polling) took 5.4 to 7.9 ms instead of 1.1 to 1.9, in four alternating runs.
+What remains above the roofline is 50 to 70 µs, about two wakeups.
 
 | Ten hosts, 200,000 flushes/s of 2.65 kB | ms | Cores |
 |---|---|---|
@@ -79,6 +83,8 @@ any is queued. The last run of each row had other load on the disk.
   replay removes that too. A marker after each sync would remove it always, at twice the writes.
 - **No fence is stored.** A restart ends a stream's continuity, which refuses more than a fence does. A fence fails an append
   that awaits its sync instead of waiting for it, so a hung disk does not delay a takeover.
+- **A sync also checks that the file still has a name and its size.** Otherwise a server whose directory was erased under it
+  kept acknowledging batches.
 - **Indexes stay in memory,** so a fence needs no I/O. On disk they are interleaved with the data, and a takeover would
   read the whole log to find them.
 
@@ -86,4 +92,17 @@ A restored memory snapshot of the whole machine keeps continuity and cannot be t
 
 ## Tests
 
-Fifteen minutes of fuzzing, 2.3 million inputs, found nothing.
+Fifteen minutes of fuzzing, 2.3 million inputs, found nothing. 4,000 seeds of the simulator, with 230,000 batches, lost no
+flush. One found an idle host that kept choosing a dead member for its next group. To see what that shows, the server was
+broken on purpose:
+
+| Defect | The server's own tests | Simulator |
+|---|---|---|
+| No sync before the answer | Fail | 6 of 11 seeds fail |
+| A fence refuses nothing | Fail | 3 of 396 |
+| A restarted server claims continuity | Fail | 1 of 600 |
+| An append that awaits its sync survives a fence | Fail | None of 600 |
+| A failed sync is ignored | Fail | None of 600 |
+| Damage is not reported | Fail | Not run |
+
+The simulator is weak for a defect that must occur on two servers within one flush.
