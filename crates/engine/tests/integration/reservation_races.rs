@@ -60,7 +60,9 @@ impl Race {
     /// `source` is a fork whose parent is purged, so its data depends on its pin.
     async fn start(operation: Operation) -> Self {
         let cluster = Cluster::default();
-        let rival_host = cluster.start_host().await;
+        let rival_host =
+            cluster.start_configured_host(|config| (config.gc.is_enabled, config.gc.rate) = (false, 1e6)).await;
+        rival_host.connection.set_latency(1..2);
         let old_image = rival_host.create_filled_disk("root", 4).await;
         rival_host.create_snapshot("root", "base").await;
         rival_host.create_fork("source", "root", "base").await;
