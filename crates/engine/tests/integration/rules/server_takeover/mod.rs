@@ -23,7 +23,7 @@ async fn start_configured_scenario(configure_holder: impl FnOnce(&mut EngineConf
     let log_servers = LogServers::new(3);
     let urls = log_servers.list_urls();
     let configure = |config: &mut EngineConfig| {
-        (config.log_servers, config.lease_duration) = (urls, Duration::from_secs(60));
+        config.log_servers = urls;
         configure_holder(config);
     };
     Scenario::start_in_cluster(Cluster { log_servers: Some(log_servers), ..Cluster::default() }, configure).await
