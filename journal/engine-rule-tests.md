@@ -163,3 +163,20 @@ runs failed an assertion.
 | `ConfirmOnlyLiveHead` | The state is not checked | `previous_head_of_an_undeleted_disk_neither_confirms_a_fork_nor_is_purged` |
 | `IgnoreWallClock` | The time is measured from `deleted_at` | `purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts` |
 | `MeasureRetentionPerVersion` | The time is measured per key | `purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts` |
+
+## Takeover from log servers
+
+The tests are in `rules::server_takeover`. All removals were in one build, selected by an environment variable.
+
+| Rule | Removal | Failing test |
+|---|---|---|
+| `FenceBeforeRead` | The server answers `Fence` without fencing | `holder_without_the_bucket_completes_no_flush_after_the_takeover` |
+| `TrustOnlyPublishedIncarnations` | An absent stream counts; the incarnation is not compared | `server_that_was_emptied_shows_no_absence`, for each |
+| `RequireBothRestartedMembers` | A restarted member counts as continuous | `restarted_server_shows_no_absence_beside_a_silent_one` |
+| `RefuseDamagedStreams` | `is_damaged` is ignored | `server_that_found_damage_shows_no_absence` |
+| `UseEveryRecordRead` | The batches of restarted members are dropped | `replays_a_record_that_only_a_restarted_server_has` |
+| `CheckStreamFloor` | The floors are not compared | `restored_bucket_waits_for_batches_that_were_truncated_since` |
+| `CheckServerGroupEnd` | The end is ignored | `published_end_reveals_the_rollback_of_every_server` |
+| `WaitForLeaseAfterFence` | The wait starts at the claim | `lease_that_servers_renew_until_a_late_fence_ends_before_the_wake` |
+| `DeleteOnlyDroppedGroups` | Every unlisted group is deleted | `sweep_of_an_active_log_deletes_only_its_dropped_groups` |
+| `DeleteOnlyInOwnBucket` | Every recoverer deletes at once | `copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention` |

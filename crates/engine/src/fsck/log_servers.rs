@@ -11,7 +11,7 @@ use crate::bucket::{LogServers, create_stream_id};
 use crate::error::EngineError;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-/// A server reads and verifies each batch of a request whole.
+/// A range of length 0 makes a server read and verify its whole batch.
 const BATCHES_PER_REQUEST: usize = 1024;
 
 /// A problem of one member.
