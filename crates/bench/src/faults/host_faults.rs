@@ -10,7 +10,7 @@ use az::StrictAs;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, broadcast};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::GcRequest;
@@ -26,14 +26,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(15);
 const CORRUPTION_COUNT_PER_FILE: usize = 20_000;
 
+/// A receiver learns of a kill of a host `KILL_NOTICE_PERIOD` in advance, so that a zone can be lost with it.
+pub type KillNotices = broadcast::Sender<()>;
+pub const KILL_NOTICE_PERIOD: Duration = Duration::from_millis(200);
+
 pub struct Links {
     /// From other hosts to this host's API.
     pub peers: Link,
     pub store: Link,
     /// Notified when `peers` carries a request for a share of another host's takeover.
     pub share_requests: Arc<Notify>,
-    /// Notified just after the host is killed, so that a zone can be lost with it.
-    pub host_kills: Arc<Notify>,
+    pub kill_notices: KillNotices,
 }
 
 impl Links {
@@ -213,8 +216,10 @@ async fn apply_fault(
     stream.append_and_wait(Entry::Count(format!("fault_{name}"))).await;
     match fault {
         HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
+            if links.kill_notices.send(()).is_ok() {
+                sleep(KILL_NOTICE_PERIOD).await;
+            }
             host.kill();
-            links.host_kills.notify_waiters();
             if matches!(fault, HostFault::Destroy) {
                 host.host.wipe_cache()?;
             }

@@ -10,14 +10,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::net::TcpListener;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::Client;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host, StoreAccess, StoreConfig};
 
 use super::guests::{GuestArgs, Guests};
-use super::host_faults::{Links, inject_host_faults};
+use super::host_faults::{KillNotices, Links, inject_host_faults};
 use super::link::{Link, LinkState, relay_connections};
 use super::operator::{ApiUrls, Operator, collect_api_urls};
 use super::record::{Entry, RecordStream};
@@ -284,19 +284,19 @@ pub struct Machine {
     pub load: LoadArgs,
     pub rollout: Option<Rollout>,
     pub seed: u64,
-    pub host_kills: Arc<Notify>,
+    pub kill_notices: KillNotices,
 }
 
 impl Machine {
     /// Runs the guests and injects faults until `stop`. Every guest must then commit once more.
     pub async fn run(self, stream: Arc<RecordStream>, stop: CancellationToken) -> Result<()> {
-        let Self { cluster, store, listener, advertise_url, disk_count, load, rollout, seed, host_kills } = self;
+        let Self { cluster, store, listener, advertise_url, disk_count, load, rollout, seed, kill_notices } = self;
         let rollout = rollout.map(Arc::new);
         let links = Links {
             peers: Link::new(LinkState::Connected),
             store: Link::new(LinkState::Connected),
             share_requests: Arc::default(),
-            host_kills,
+            kill_notices,
         };
         let store_listener = TcpListener::bind("127.0.0.1:0").await?;
         let relayed_store =

@@ -31,13 +31,13 @@ use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{FsckRequest, Protocol, TOKEN_VARIABLE, read_token_variable};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
 use self::guests::{GuestArgs, Guests, format_disk_name};
+use self::host_faults::KillNotices;
 use self::machine::{LoadArgs, Machine, SupervisedHost};
 use self::record::{RecordStream, Recorder};
 use self::rollout::Rollout;
@@ -46,9 +46,6 @@ use crate::report::Report;
 use crate::setup::collect_concurrently;
 
 const RECORD_FILE_NAME: &str = "record";
-/// Each host reaches the store through a relay of its own, so it takes another's log for that of a copy of the bucket, and
-/// leaves it on the log servers for the retention.
-const LOG_SERVER_HOST_ARGS: [&str; 2] = ["--log-retention=5s", "--gc-interval=5s"];
 const READ_BACK_CONCURRENCY: usize = 128;
 
 #[derive(Debug, clap::Args)]
@@ -179,7 +176,7 @@ struct Campaign {
     directory: PathBuf,
     store_endpoint: String,
     token: String,
-    host_kills: Arc<Notify>,
+    kill_notices: KillNotices,
 }
 
 impl Campaign {
@@ -189,7 +186,7 @@ impl Campaign {
             directory,
             store_endpoint: store_endpoint.to_owned(),
             token,
-            host_kills: Arc::default(),
+            kill_notices: KillNotices::new(1),
         }
     }
 
@@ -211,7 +208,7 @@ impl Campaign {
             token: self.token.clone(),
             log_store_count: self.args.log_stores,
             log_servers: LogServerConfig { external_urls: self.args.log_server_urls.clone(), ..defaults.log_servers },
-            host_args: workload::complete_host_args(&self.args.host_args, &workload::DEFAULT_HOST_ARGS),
+            host_args: workload::complete_host_args(&self.args.host_args),
             // Earlier releases refuse the flag.
             host_variables: vec![("WAKEDISK_ALLOW_CLEARTEXT_TOKENS".to_owned(), "true".to_owned())],
             store: StoreConfig::External(self.build_store_access(name)),
@@ -230,9 +227,6 @@ impl Campaign {
         stop: CancellationToken,
     ) -> Result<()> {
         let (mut cluster, mut rollout) = (self.build_cluster_config(name)?, None);
-        if !self.args.log_server_urls.is_empty() {
-            cluster.host_args = workload::complete_host_args(&cluster.host_args, &LOG_SERVER_HOST_ARGS);
-        }
         if let Some(previous_binary) = &self.args.previous_binary {
             ensure!(
                 load.operators == 0,
@@ -251,7 +245,7 @@ impl Campaign {
             load: load.clone(),
             rollout,
             seed: FxBuildHasher.hash_one((self.args.seed, name)),
-            host_kills: self.host_kills.clone(),
+            kill_notices: self.kill_notices.clone(),
         };
         RecordStream::run_with(recorder, async |stream| Box::pin(machine.run(stream, stop)).await).await
     }
@@ -395,7 +389,7 @@ async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Rep
     let mut campaign =
         Campaign::new(&args.common, directory, &cluster.store_access().endpoint, cluster.token().to_owned());
     let backend = Box::new(campaign.build_store_access("observer").connect()?);
-    let server_faults = ServerFaults::start(cluster.log_servers(), backend, campaign.host_kills.clone()).await?;
+    let server_faults = ServerFaults::start(cluster.log_servers(), backend, campaign.kill_notices.clone()).await?;
     campaign.args.log_server_urls.extend(server_faults.list_urls());
     let server_faults = (args.log_servers > 0).then_some(&server_faults);
     let names: Vec<String> = (0..args.hosts).map(|index| format!("m{index}")).collect();

@@ -13,7 +13,6 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -21,7 +20,7 @@ use wakedisk_dev_cluster::{LogServer, ZONES};
 use wakedisk_format::{LogDescriptor, LogId, LogState, decode_object, keys};
 use wakedisk_store::{Backend, MAX_KEYS_PER_REQUEST};
 
-use super::host_faults::choose_fault_duration;
+use super::host_faults::{KILL_NOTICE_PERIOD, KillNotices, choose_fault_duration};
 use super::link::{Link, LinkState, relay_connections};
 use super::record::RecordStream;
 
@@ -31,6 +30,10 @@ const TRIGGER_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A host publishes a group within about this time after it has opened its streams.
 const PUBLICATION_DELAY: Duration = Duration::from_secs(1);
+/// Within this time, each relay notices that it must close its connection.
+const RESET_DURATION: Duration = Duration::from_millis(100);
+/// Within this time, a killed host is usually taken over.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(6);
 /// A corruption inverts one byte in each range of this length.
 const CORRUPTION_STRIDE: u64 = 256 << 10;
 
@@ -51,24 +54,34 @@ const OUTAGES: [(&str, Outage, usize); 6] = [
     ("log_server_two_zone_pause", Outage::Pause, 2),
 ];
 
-/// A fault that kills the servers of one zone, or with `AllZones` of every zone.
+/// What happens to the journal of a killed server.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Crash {
-    Kill,
+enum Damage {
+    None,
     Erasure,
     Rollback,
     Corruption,
-    WithHost,
-    AllZones,
 }
 
-const CRASHES: [(&str, Crash); 6] = [
-    ("log_server_kill", Crash::Kill),
-    ("log_server_erasure", Crash::Erasure),
-    ("log_server_rollback", Crash::Rollback),
-    ("log_server_corruption", Crash::Corruption),
-    ("log_server_erasure_with_host", Crash::WithHost),
-    ("log_server_kill_of_all_with_host", Crash::AllZones),
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    Zone,
+    /// The last batches of the host miss this many of the other zones, of which one then stays silent during the takeover.
+    ZoneWithHost {
+        lagging_zone_count: usize,
+    },
+    AllZonesWithHost,
+}
+
+const CRASHES: [(&str, Damage, Scope); 8] = [
+    ("log_server_kill", Damage::None, Scope::Zone),
+    ("log_server_erasure", Damage::Erasure, Scope::Zone),
+    ("log_server_rollback", Damage::Rollback, Scope::Zone),
+    ("log_server_corruption", Damage::Corruption, Scope::Zone),
+    ("log_server_erasure_with_host", Damage::Erasure, Scope::ZoneWithHost { lagging_zone_count: 1 }),
+    ("log_server_erasure_with_host", Damage::Erasure, Scope::ZoneWithHost { lagging_zone_count: 2 }),
+    ("log_server_rollback_with_host", Damage::Rollback, Scope::ZoneWithHost { lagging_zone_count: 1 }),
+    ("log_server_kill_of_all_with_host", Damage::None, Scope::AllZonesWithHost),
 ];
 
 /// A server that hosts reach at `url`, as far as `link` allows.
@@ -105,13 +118,13 @@ impl RelayedServer<'_> {
     }
 
     /// The server must have been killed.
-    async fn damage_journal(&self, crash: Crash) -> Result<()> {
+    async fn damage_journal(&self, damage: Damage) -> Result<()> {
         let path = self.get_journal_path();
-        match crash {
-            Crash::Kill | Crash::AllZones => Ok(()),
-            Crash::Erasure | Crash::WithHost => self.server.destroy(),
-            Crash::Rollback => Ok(tokio::fs::rename(self.get_copy_path(), path).await?),
-            Crash::Corruption => tokio::task::spawn_blocking(move || corrupt_file(path)).await?,
+        match damage {
+            Damage::None => Ok(()),
+            Damage::Erasure => self.server.destroy(),
+            Damage::Rollback => Ok(tokio::fs::rename(self.get_copy_path(), path).await?),
+            Damage::Corruption => tokio::task::spawn_blocking(move || corrupt_file(path)).await?,
         }
     }
 }
@@ -132,13 +145,12 @@ pub struct ServerFaults<'a> {
     servers: Vec<RelayedServer<'a>>,
     /// Of the campaign's bucket.
     backend: Box<dyn Backend>,
-    host_kills: Arc<Notify>,
+    kill_notices: KillNotices,
     _relays: JoinSet<Result<()>>,
 }
 
 impl<'a> ServerFaults<'a> {
-    /// `host_kills` is notified just after a host is killed.
-    pub async fn start(servers: &'a [LogServer], backend: Box<dyn Backend>, host_kills: Arc<Notify>) -> Result<Self> {
+    pub async fn start(servers: &'a [LogServer], backend: Box<dyn Backend>, kill_notices: KillNotices) -> Result<Self> {
         let (mut relayed_servers, mut relays) = (Vec::new(), JoinSet::new());
         for server in servers {
             let (listener, link) = (TcpListener::bind("127.0.0.1:0").await?, Link::new(LinkState::Connected));
@@ -147,11 +159,16 @@ impl<'a> ServerFaults<'a> {
             relays.spawn(async move { relay_connections(listener, &server_url, &relay_link, Arc::default()).await });
             relayed_servers.push(RelayedServer { server, url, link });
         }
-        Ok(Self { servers: relayed_servers, backend, host_kills, _relays: relays })
+        Ok(Self { servers: relayed_servers, backend, kill_notices, _relays: relays })
     }
 
     pub fn list_urls(&self) -> Vec<String> {
         self.servers.iter().map(|server| server.url.clone()).collect()
+    }
+
+    fn set_link_states(&self, zones: &[&str], state: LinkState) {
+        let servers = self.servers.iter().filter(|server| zones.contains(&server.server.zone()));
+        servers.for_each(|server| _ = server.link.send_replace(state));
     }
 
     /// In each of `zone_count` zones, chooses all servers or one.
@@ -199,8 +216,8 @@ impl<'a> ServerFaults<'a> {
         let mut injector = Injector { faults: self, stream, mean_interval, stop, random: StdRng::seed_from_u64(!seed) };
         let mut crashes = CRASHES;
         crashes.shuffle(&mut injector.random);
-        for (name, crash) in crashes.into_iter().cycle().take_while(|_| !stop.is_cancelled()) {
-            let mut damaged_groups = injector.inject_crash(name, crash).await?;
+        for crash in crashes.into_iter().cycle().take_while(|_| !stop.is_cancelled()) {
+            let mut damaged_groups = injector.inject_crash(crash).await?;
             // The promises cover one lost zone for each group, and a dead host's log can outlast any number of faults.
             while !stop.is_cancelled() {
                 injector.inject_outage().await?;
@@ -250,32 +267,55 @@ impl Injector<'_> {
         Ok(())
     }
 
+    /// Returns false if no host is about to be killed.
+    async fn wait_for_kill_notice(&self) -> bool {
+        let mut notices = self.faults.kill_notices.subscribe();
+        matches!(self.stop.run_until_cancelled(timeout(TRIGGER_TIMEOUT, notices.recv())).await, Some(Ok(_)))
+    }
+
+    /// Discards the bytes that `lagging_zones` have not received, and partitions `silent_zone` during the takeover.
+    async fn end_lag(&self, lagging_zones: &[&str], silent_zone: &str) {
+        self.faults.set_link_states(lagging_zones, LinkState::Refusing);
+        sleep(RESET_DURATION).await;
+        self.faults.set_link_states(lagging_zones, LinkState::Connected);
+        self.faults.set_link_states(&[silent_zone], LinkState::Blocked);
+        self.stop.run_until_cancelled(sleep(TAKEOVER_DURATION)).await;
+        self.faults.set_link_states(&[silent_zone], LinkState::Connected);
+    }
+
     /// Returns the groups that have lost a member.
-    async fn inject_crash(&mut self, name: &str, crash: Crash) -> Result<BTreeSet<(LogId, u32)>> {
-        let servers = match crash {
-            Crash::AllZones => self.faults.servers.iter().collect(),
+    async fn inject_crash(&mut self, (name, damage, scope): (&str, Damage, Scope)) -> Result<BTreeSet<(LogId, u32)>> {
+        let servers = match scope {
+            Scope::AllZonesWithHost => self.faults.servers.iter().collect(),
             _ => self.faults.choose_servers(1, &mut self.random),
         };
-        let duration = choose_fault_duration(&mut self.random) / 2 + PUBLICATION_DELAY;
-        if crash == Crash::Rollback {
+        let duration = choose_fault_duration(&mut self.random) / if scope == Scope::Zone { 2 } else { 20 };
+        if damage == Damage::Rollback {
             try_join_all(servers.iter().map(|server| server.copy_journal())).await?;
         }
-        let mut is_due = self.wait_for_interval().await;
-        if matches!(crash, Crash::WithHost | Crash::AllZones) {
-            let host_kill = timeout(TRIGGER_TIMEOUT, self.faults.host_kills.notified());
-            is_due = matches!(self.stop.run_until_cancelled(host_kill).await, Some(Ok(())));
-        }
-        if !is_due {
+        if !self.wait_for_interval().await || scope != Scope::Zone && !self.wait_for_kill_notice().await {
             return Ok(BTreeSet::new());
         }
+        let other_zones = Vec::from_iter(ZONES.into_iter().filter(|zone| *zone != servers[0].server.zone()));
+        let lagging_zones = match scope {
+            Scope::ZoneWithHost { lagging_zone_count } => &other_zones[..lagging_zone_count],
+            _ => &[],
+        };
+        self.faults.set_link_states(lagging_zones, LinkState::Blocked);
+        sleep(KILL_NOTICE_PERIOD).await;
         servers.iter().for_each(|server| server.server.get_process().kill());
         self.record_fault(name, &servers, duration);
-        try_join_all(servers.iter().map(|server| server.damage_journal(crash))).await?;
+        let end_lag = async {
+            if !lagging_zones.is_empty() {
+                self.end_lag(lagging_zones, other_zones[1]).await;
+            }
+        };
         let restart_servers = async {
+            try_join_all(servers.iter().map(|server| server.damage_journal(damage))).await?;
             self.stop.run_until_cancelled(sleep(duration)).await;
             try_join_all(servers.iter().map(|server| server.server.restart())).await
         };
-        // A listing that a fault of the store delays beyond the restart only adds intact groups.
+        // A listing after the restart only adds intact groups, for which the next crash waits needlessly.
         let list_damaged_groups = async {
             loop {
                 sleep(PUBLICATION_DELAY).await;
@@ -286,7 +326,8 @@ impl Injector<'_> {
                 }
             }
         };
-        let (result, groups) = tokio::join!(restart_servers, self.stop.run_until_cancelled(list_damaged_groups));
+        let (result, (), groups) =
+            tokio::join!(restart_servers, end_lag, self.stop.run_until_cancelled(list_damaged_groups));
         result.map(|_| groups.unwrap_or_default())
     }
 }

@@ -22,7 +22,7 @@ pub const DISK_SIZE: u64 = 64 << 30;
 /// The blocks that small writes go to. They lie in different manifest pages, and one range ends the disk.
 const SMALL_REGIONS: [Range<u64>; 3] =
     [0..128, 1_000_003..1_000_131, DISK_SIZE / BLOCK_BYTES - 64..DISK_SIZE / BLOCK_BYTES];
-/// Larger than the `--inline-limit` of [`DEFAULT_HOST_ARGS`].
+/// Larger than the `--inline-limit` of [`complete_host_args`].
 const BULK_REGION: Range<u64> = 4_000_000..4_001_536;
 /// The block counts of writes that become large inline records: too large to be resent, or to be copied, and above
 /// 4 MiB logged only while the host has bandwidth to spare.
@@ -34,13 +34,10 @@ const BULK_FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 const ZOMBIE_FLUSH_COUNT: usize = 20;
 const ZOMBIE_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// It sends writes of all of `BULK_REGION` to packs.
-pub const DEFAULT_HOST_ARGS: [&str; 1] = ["--inline-limit=5M"];
-
-/// Adds those of `default_args`, written as `--NAME=VALUE`, whose flag `host_args` lacks.
-pub fn complete_host_args(host_args: &[String], default_args: &[&str]) -> Vec<String> {
-    let is_missing = |default: &&&str| host_args.iter().all(|arg| arg.split('=').next() != default.split('=').next());
-    host_args.iter().cloned().chain(default_args.iter().filter(is_missing).map(ToString::to_string)).collect()
+/// Adds an `--inline-limit` that sends writes of all of `BULK_REGION` to packs, unless `host_args` has one.
+pub fn complete_host_args(host_args: &[String]) -> Vec<String> {
+    let has_limit = host_args.iter().any(|argument| argument.starts_with("--inline-limit"));
+    host_args.iter().cloned().chain((!has_limit).then(|| "--inline-limit=5M".to_owned())).collect()
 }
 
 pub fn has_bulk_region(disk: u32) -> bool {
