@@ -14,8 +14,8 @@ racing recoverers, replaced members, deletion, leases and groups of two. `docs/i
 | How a server returns | The host copies the missing records to it, and publishes its new incarnation. Or groups never change | Immutable groups. No copying, and `CatchUpBeforeRejoin` holds trivially. The old group stays until checkpoints cover it |
 | What identifies a restarted server after a power loss | An id of its journal. Or the stream's own incarnation, stored, with continuity only in memory | The second. With a journal id, a late duplicate of `Open` after a `Delete` looks like an intact, empty stream. That was found by writing out the requests, before the model |
 | Whether a fence is stored | | No. A restart ends continuity, which refuses appends anyway |
-| The lease of cached reads | A third lease that applies while a group is listed, with a cut of the running lease before the first such heartbeat. Or a commit lease of 400 ms for the log's whole life, and a heartbeat lease of 65 s | The second, which needs no new field and no transition. It costs a host whose servers are all down a read of its descriptor every few hundred milliseconds |
-| Abandonment | Fence whichever servers answer. Or wait out the heartbeat lease | The wait, of up to 72 s. An emptied server at the same address does not show that the member is dead |
+| The lease of cached reads | A third lease that applies while a group is listed, with a cut of the running lease before the first such heartbeat. Or a commit lease of 400 ms for the log's whole life, and a heartbeat lease of 63 s | The second, which needs no new field and no transition. It costs a host whose servers are all down a read of its descriptor every few hundred milliseconds |
+| Abandonment | Fence whichever servers answer. Or wait out the heartbeat lease | The wait, of about 70 s. It outlasts a request, whose discard then took effect unreported; now only a repetition discards. An emptied server at the same address does not show that the member is dead |
 | An unreadable batch that only one member has | Treat it as damage, or wait for that member. Or ask the others | Ask. If the members that lack it cover every pair, it was never acknowledged. Otherwise a server that dies just after the fence would block a takeover for a flush that nobody was promised |
 
 The model has twelve rules beyond the six, and found no flaw in them. Two are easy to miss: `CheckStreamFloor`, because a restored descriptor makes a

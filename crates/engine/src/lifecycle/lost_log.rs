@@ -10,7 +10,7 @@ use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol::head::{clear_recovered_holder, end_attachment};
 use crate::takeover::{DamagePolicy, Goal, TakeoverRequest};
-use crate::util::request_scope::wait_for_request_end;
+use crate::util::request_scope::{check_request_scope, run_until_request_end, wait_for_request_end};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TakeoverState {
@@ -144,7 +144,7 @@ impl DiskManager {
             }
             let takeover = self.recoverer.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon));
             // The log stores may have returned, and a takeover succeeded, meanwhile.
-            let recovered = takeover.wait_for_result().await?;
+            let recovered = run_until_request_end(takeover.wait_for_result()).await??;
             if recovered.is_listed_as_damaged(&stored.key) {
                 // The failure above may predate this request. If this attempt releases the disk, the swap conflicts.
                 match self.recoverer.run_new_takeover(log_id, Goal::Repair).await {
@@ -156,6 +156,8 @@ impl DiskManager {
             }
             let mut head = self.recoverer.salvage_disk(log_id, &recovered, &stored).await.unwrap_or(head);
             let mut loss = FlushLoss { cause, known_flush_count: count_lost_flushes(&head), other_disks: Vec::new() };
+            // Only the response reports the loss, and an abandonment can take longer than a request.
+            check_request_scope(&*self.environment)?;
             clear_recovered_holder(&mut head);
             end_attachment(&mut head);
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_engine::{EngineError, RequestScope};
 use wakedisk_log_protocol::Request;
 use wakedisk_test_support::{LogFault, TestLogServer};
 
@@ -237,4 +238,19 @@ async fn host_without_log_servers_outwaits_a_holder_whose_descriptor_is_lost() {
     scenario.cluster.store.set_object(&scenario.descriptor_key, None);
     scenario.peer.discard_flushes("disk").await;
     assert_no_answer(&scenario.disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn discard_that_outlasts_its_deadline_leaves_the_loss_to_its_repetition() {
+    let (mut scenario, name) = (start_scenario().await, parse_name("disk"));
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    (0..3).for_each(|index| scenario.get_server(index).wipe());
+    drop(start_forced_wake(&scenario.peer, "other"));
+    sleep_seconds(1).await;
+    let engine = &scenario.peer.engine;
+    let deadline = engine.get_boot_time() + Duration::from_secs(54);
+    let result = RequestScope::run_request(Some(deadline), engine.accept_checkpoint(&name, true)).await;
+    assert_eq!(result.err(), Some(EngineError::Expired));
+    assert!(engine.accept_checkpoint(&name, true).await.unwrap().1.is_some(), "the repetition reports no loss");
 }
