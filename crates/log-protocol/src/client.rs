@@ -24,6 +24,9 @@ pub trait LogServerClient: Send + Sync + 'static {
     /// that `handler` takes. It gets [`LogServerError::Unavailable`] if the connection fails, or makes no progress for
     /// 5 s. After `Err`, as when too many bytes are unanswered, nothing was sent and `handler` is dropped.
     fn send_request(&self, request: Request, handler: ResponseHandler) -> LogServerResult<()>;
+
+    /// Runs, on the calling thread, the handlers of the appends and checks whose responses have arrived.
+    fn poll_responses(&self) {}
 }
 
 impl dyn LogServerClient {

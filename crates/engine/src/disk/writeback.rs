@@ -23,6 +23,9 @@ const FULL_LINK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_COUNTED_COMPRESSION: f64 = 3.0;
 /// The record windows of all disks together hold at most `memory_limit` divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
+/// The checkpoints that release a retired group take up to this many ticks. All at once would delay every flush.
+const MAX_RETIREMENT_TICK_COUNT: usize = 50;
+const MIN_RETIREMENT_BATCH_SIZE: usize = 8;
 
 /// The components that [`run_writeback`] uses.
 pub(crate) struct WritebackServices {
@@ -85,9 +88,10 @@ impl CheckpointPacer {
         let interval = self.choose_interval(services, waiting.len());
         let ages: Vec<_> = waiting.iter().map(|(since, _)| since.elapsed()).collect();
         let due_count = self.schedule.take_due_count(&ages, interval, TICK);
-        // Records up to this time are in a lane group that has a failed member.
+        // Records up to this time are in a group that the fast tier has retired.
         let retired_at = services.logs.get_newest().and_then(|log| log.get_retirement_time());
         let retired_count = waiting.partition_point(|(since, _)| Some(*since) <= retired_at);
+        let retired_count = retired_count.min((disks.len() / MAX_RETIREMENT_TICK_COUNT).max(MIN_RETIREMENT_BATCH_SIZE));
         waiting[..due_count.max(retired_count)].iter().for_each(|(_, disk)| disk.request_due_checkpoint());
     }
 }

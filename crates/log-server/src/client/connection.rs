@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -52,6 +53,17 @@ impl State {
     fn get_channel(&mut self) -> &mut Channel {
         &mut self.established.as_mut().expect("only the task ends the connection").1
     }
+
+    fn take_answers(&mut self, answers: &mut Vec<(ResponseHandler, LogServerResult<Response>)>) -> io::Result<()> {
+        self.stalled_time = Duration::ZERO;
+        while let Some((request_id, result)) = self.get_channel().take_frame()? {
+            let unanswered = self.unanswered.remove(&request_id);
+            let (handler, size) = unanswered.ok_or_else(|| io::Error::other("a response has an unknown request id"))?;
+            self.unanswered_size -= size;
+            answers.push((handler, result));
+        }
+        Ok(())
+    }
 }
 
 impl Connection {
@@ -93,6 +105,20 @@ impl Connection {
             self.endpoint.runtime.spawn(self.clone().run_task());
         }
         Ok(())
+    }
+
+    pub fn poll_responses(&self) {
+        let mut answers = Vec::new();
+        let mut state = self.state.lock();
+        // The runtime may not have noticed the socket's readiness yet. The task meets the cause of an error again.
+        if let Some((socket, channel)) = &mut state.established
+            && channel.read_from(&mut &*SockRef::from(&**socket)).is_ok()
+            && let Err(error) = state.take_answers(&mut answers)
+        {
+            tracing::warn!(%error, "a log server has sent an invalid response");
+        }
+        drop(state);
+        answers.into_iter().for_each(|(handler, result)| handler(result));
     }
 
     async fn run_task(self: Arc<Self>) {
@@ -144,14 +170,7 @@ impl Connection {
             false => Err(ErrorKind::WouldBlock.into()),
         };
         ignore_would_block(socket.try_io(Interest::READABLE, read_socket))?;
-        state.stalled_time = Duration::ZERO;
-        while let Some((request_id, result)) = state.get_channel().take_frame()? {
-            let unanswered = state.unanswered.remove(&request_id);
-            let (handler, size) = unanswered.ok_or_else(|| io::Error::other("a response has an unknown request id"))?;
-            state.unanswered_size -= size;
-            answers.push((handler, result));
-        }
-        Ok(())
+        state.take_answers(answers)
     }
 
     async fn send_output(&self, socket: &TcpStream) -> io::Result<()> {

@@ -16,6 +16,8 @@ use self::endpoint::Endpoint;
 
 /// The reads of one host that a server runs in parallel.
 const READ_CONNECTION_COUNT: usize = 3;
+/// An append need not wait for the sync of the one before it, nor for the retransmission of a lost packet.
+const SMALL_APPEND_CONNECTION_COUNT: usize = 2;
 
 /// Each call returns the current setting, so that files can be reloaded.
 pub trait ClientCredentials: Send + Sync + 'static {
@@ -38,7 +40,7 @@ pub fn create_connector(runtime: tokio::runtime::Handle, credentials: impl Clien
         let create_client = || {
             let create_connection = || Connection::new(endpoint.clone());
             Arc::new(Client {
-                small_appends: create_connection(),
+                small_appends: std::array::from_fn(|_| create_connection()),
                 large_appends: create_connection(),
                 control: create_connection(),
                 reads: std::array::from_fn(|_| create_connection()),
@@ -50,10 +52,14 @@ pub fn create_connector(runtime: tokio::runtime::Handle, credentials: impl Clien
 
 /// A server runs the requests of a connection in order, so slow kinds have connections of their own.
 struct Client {
-    small_appends: Arc<Connection>,
+    small_appends: [Arc<Connection>; SMALL_APPEND_CONNECTION_COUNT],
     large_appends: Arc<Connection>,
     control: Arc<Connection>,
     reads: [Arc<Connection>; READ_CONNECTION_COUNT],
+}
+
+fn select_connection(connections: &[Arc<Connection>]) -> &Arc<Connection> {
+    connections.iter().min_by_key(|connection| connection.count_unanswered()).expect("there are some")
 }
 
 impl LogServerClient for Client {
@@ -62,12 +68,19 @@ impl LogServerClient for Client {
         let connection = match &request {
             Request::Append { batch, .. } if batch.get_size() > MAX_SMALL_BATCH_SIZE => &self.large_appends,
             // An `Open` thereby establishes the connection before the first append.
-            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => &self.small_appends,
-            Request::Read { .. } => {
-                self.reads.iter().min_by_key(|connection| connection.count_unanswered()).expect("there are some")
+            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => {
+                select_connection(&self.small_appends)
             }
+            Request::Read { .. } => select_connection(&self.reads),
             _ => &self.control,
         };
         connection.send_request(request, handler)
+    }
+
+    fn poll_responses(&self) {
+        self.small_appends
+            .iter()
+            .filter(|connection| connection.count_unanswered() > 0)
+            .for_each(|connection| connection.poll_responses());
     }
 }

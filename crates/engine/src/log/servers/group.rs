@@ -11,8 +11,20 @@ use crate::log::queue::Sequence;
 pub(super) const FIRST_BATCH_NUMBER: u64 = 1;
 /// Each tick at which a member lags adds this to its `lag_score`, and each other tick subtracts 1.
 const LAG_WEIGHT: u32 = 4;
-/// A member that lags at this many ticks in a row has failed.
-pub(super) const MAX_LAGGING_TICK_COUNT: u32 = 20;
+/// A member is slow once it has lagged at this many ticks in a row, and has failed once it has been silent for as many.
+const MAX_LAGGING_TICK_COUNT: u32 = 20;
+/// The limit for a member without which no quorum answers. The cause may be the host or its link, and the end of a group
+/// costs a checkpoint of every disk.
+const MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM: u32 = 60;
+/// The group is stalled once requests have waited at this many ticks in a row, and none has reached its quorum.
+const STALL_TICK_COUNT: u32 = 3;
+
+pub(super) enum MemberFault {
+    /// It has answered nothing for this many ticks.
+    Silent(u32),
+    /// It answers, but later than the quorum of the others.
+    Slow,
+}
 
 /// Counts a member's checks and small batches.
 #[derive(Default, Clone, Copy)]
@@ -29,12 +41,21 @@ pub(super) struct Member {
     counts: RequestCounts,
     counts_at_last_tick: RequestCounts,
     lag_score: u32,
+    silent_tick_count: u32,
 }
 
 impl Member {
     pub fn new(server_index: usize, published: ServerMember) -> Self {
         let (counts, counts_at_last_tick) = Default::default();
-        Self { server_index, published, has_failed: false, counts, counts_at_last_tick, lag_score: 0 }
+        Self {
+            server_index,
+            published,
+            has_failed: false,
+            counts,
+            counts_at_last_tick,
+            lag_score: 0,
+            silent_tick_count: 0,
+        }
     }
 
     pub fn record_request(&mut self) {
@@ -48,6 +69,10 @@ impl Member {
     /// Returns whether a request from before the last tick is unanswered.
     fn is_late(&self) -> bool {
         self.counts.answered < self.counts_at_last_tick.sent
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_late() && self.counts.answered == self.counts_at_last_tick.answered
     }
 }
 
@@ -64,11 +89,19 @@ pub(super) struct Group {
     end: u64,
     /// From `floor` on.
     batches: VecDeque<SentBatch>,
+    stalled_tick_count: u32,
 }
 
 impl Group {
     pub fn new(number: u32, members: Vec<Member>) -> Self {
-        Self { number, members, floor: FIRST_BATCH_NUMBER, end: FIRST_BATCH_NUMBER, batches: VecDeque::new() }
+        Self {
+            number,
+            members,
+            floor: FIRST_BATCH_NUMBER,
+            end: FIRST_BATCH_NUMBER,
+            batches: VecDeque::new(),
+            stalled_tick_count: 0,
+        }
     }
 
     pub fn iter_working_members(&self) -> impl Iterator<Item = &Member> {
@@ -117,24 +150,42 @@ impl Group {
         ServerGroup { number: self.number, members, floor: self.floor, end: self.end }
     }
 
-    /// Returns the indices of the members that have lagged for too long. A member lags if it is late and silent, or
-    /// late while another is not: if all are late, the host or its link is slow. Time is counted in ticks, so a pause
-    /// of the host counts as one.
-    pub fn record_tick(&mut self) -> Vec<usize> {
-        let has_punctual_member = self.iter_working_members().any(|member| !member.is_late());
-        let mut lagging_indices = Vec::new();
+    /// A group that is slow, but answers, is not stalled: the host or its link is then the likely cause, and the main
+    /// bucket would be slower still.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_tick_count >= STALL_TICK_COUNT
+    }
+
+    pub fn record_quorum(&mut self) {
+        self.stalled_tick_count = 0;
+    }
+
+    /// Returns the indices of the members that have a fault. Time is counted in ticks, so a pause of the host counts as
+    /// one. `has_requests` says whether a check or a small batch waits for its quorum.
+    pub fn record_tick(&mut self, has_requests: bool) -> Vec<(usize, MemberFault)> {
+        self.stalled_tick_count = if has_requests { self.stalled_tick_count.saturating_add(1) } else { 0 };
+        let is_quorum = |is_excluded: fn(&Member) -> bool| {
+            self.iter_working_members().filter(|member| !is_excluded(member)).count() >= SERVER_WRITE_QUORUM
+        };
+        let is_quorum_punctual = is_quorum(Member::is_late);
+        let max_silent_count =
+            if is_quorum(Member::is_silent) { MAX_LAGGING_TICK_COUNT } else { MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM };
+        let mut faults = Vec::new();
         for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
-            let is_silent = member.counts.answered == member.counts_at_last_tick.answered;
-            member.lag_score = match member.is_late() && (is_silent || has_punctual_member) {
+            member.silent_tick_count = if member.is_silent() { member.silent_tick_count + 1 } else { 0 };
+            member.lag_score = match member.is_late() && is_quorum_punctual {
                 true => member.lag_score + LAG_WEIGHT,
                 false => member.lag_score.saturating_sub(1),
             };
             member.counts_at_last_tick = member.counts;
-            if member.lag_score >= LAG_WEIGHT * MAX_LAGGING_TICK_COUNT {
-                lagging_indices.push(index);
+            if member.silent_tick_count >= max_silent_count {
+                faults.push((index, MemberFault::Silent(member.silent_tick_count)));
+            } else if member.lag_score >= LAG_WEIGHT * MAX_LAGGING_TICK_COUNT {
+                member.lag_score = 0;
+                faults.push((index, MemberFault::Slow));
             }
         }
-        lagging_indices
+        faults
     }
 }
 

@@ -175,6 +175,17 @@ impl ServerPool {
         self.has_changed.notify_waiters();
     }
 
+    /// Returns whether another server in the zone of `server_index` is usable, and has not failed recently.
+    pub fn has_replacement(&self, server_index: usize) -> bool {
+        let (Some(Ok(own)), now) = (self.servers[server_index].get_status(), Instant::now()) else { return false };
+        self.servers.iter().map(|server| server.health.lock()).any(|health| {
+            let is_other = |ServerStatus { identity, .. }: &ServerStatus| {
+                identity.zone == own.identity.zone && *identity != own.identity
+            };
+            health.get_usable_status(now).is_ok_and(is_other) && health.get_recent_quarantine(now).is_none()
+        })
+    }
+
     /// Returns the indices of the servers for the next group, in ascending order. They have different zones, and may
     /// be too few. `members` are the zones and indices of the current group's working members, which stay. If
     /// `is_rebalancing`, a server that has at least two streams fewer replaces one.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use wakedisk_format::{BatchId, CommitEntry, encode_batch_index};
 use wakedisk_log_protocol::{self as log_protocol, LogServerError, LogServerResult, Request, Response, StreamId};
 
-use super::group::MAX_LAGGING_TICK_COUNT;
+use super::group::MemberFault;
 use super::pool::ServerPool;
 use super::state::{Outcome, RequestKind, ServerState, Target, Targets, UnusedStream};
 use crate::bucket::create_stream_id;
@@ -134,20 +134,35 @@ impl ServerLog {
     pub(super) async fn run_ticks(self: Arc<Self>, log: Arc<Log>) {
         loop {
             sleep(TICK).await;
-            let lagging_members = {
-                let (mut queue, now) = (log.queue.lock(), Instant::now());
-                if log.get_remaining_lease_time() < log.config.get_commit_lease_duration() * 4 / 5 {
-                    queue.request_empty_batch();
-                }
-                self.state.lock().record_tick(|batch| log.record_fallback(queue.redirect_batch(batch, now)))
-            };
-            for (group_number, member_index) in lagging_members {
-                let duration = TICK * MAX_LAGGING_TICK_COUNT;
-                let cause = format!("its answers have taken more than {TICK:?} for {duration:?}");
+            // Answers that wait behind a backlog of guests must not count against the servers.
+            self.pool.servers.iter().for_each(|server| server.client.poll_responses());
+            for (group_number, member_index, cause) in self.record_tick(&log) {
                 self.exclude_member(group_number, member_index, cause);
             }
             self.send_requests(&log);
         }
+    }
+
+    /// Returns the group, index and fault of each member to exclude. A slow member stays unless its zone has another
+    /// server, since a group of two waits for the slower of the others.
+    fn record_tick(&self, log: &Log) -> Vec<(u32, usize, String)> {
+        let (mut queue, mut state, now) = (log.queue.lock(), self.state.lock(), Instant::now());
+        if log.get_remaining_lease_time() <= log.config.get_commit_lease_duration() * 4 / 5 {
+            queue.request_empty_batch();
+        }
+        let faults = state.record_tick(|batch| log.record_fallback(queue.redirect_batch(batch, now)));
+        let describe_fault = |(member_index, fault): (usize, MemberFault)| {
+            let group = state.get_active_group()?;
+            let cause = match fault {
+                MemberFault::Silent(tick_count) => format!("it has not answered for {:?}", TICK * tick_count),
+                MemberFault::Slow if self.pool.has_replacement(group.members[member_index].server_index) => {
+                    format!("its answers keep taking more than {TICK:?}, unlike those of the other servers")
+                }
+                MemberFault::Slow => return None,
+            };
+            Some((group.number, member_index, cause))
+        };
+        faults.into_iter().filter_map(describe_fault).collect()
     }
 }
 

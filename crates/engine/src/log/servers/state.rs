@@ -8,15 +8,17 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, StreamIncarnation};
 
-use super::group::Group;
+use super::group::{Group, MemberFault};
 use crate::log::confirmations::RequestNumber;
 use crate::log::queue::{Batch, Sequence};
 use crate::util::token_bucket::TokenBucket;
 
-/// A request is overdue once it has seen this many ticks, and one more for each `BYTES_PER_TICK`.
-const OVERDUE_TICK_COUNT: usize = 3;
+/// Even if others succeed, a request is overdue after this many ticks, and one more for each `BYTES_PER_TICK`.
+const OVERDUE_TICK_COUNT: usize = 40;
 const BYTES_PER_TICK: usize = 4 << 20;
-const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 16;
+/// These cover a busy host's batches for a round trip of 30 ms. The rest waits in the log's queue, which is fair.
+const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 128;
+const MAX_SMALL_BYTES_IN_FLIGHT: usize = 4 << 20;
 const MAX_LARGE_BATCHES_IN_FLIGHT: usize = 2;
 /// A batch costs six system calls, so this bounds the CPU time of a busy host, whose records then share batches.
 const PIPELINED_BATCHES_PER_SECOND: f64 = 4000.0;
@@ -55,6 +57,12 @@ pub(super) struct PendingRequest {
     success_count: usize,
     unanswered_count: usize,
     tick_count: usize,
+}
+
+impl PendingRequest {
+    fn get_byte_count(&self) -> usize {
+        self.batch.as_ref().map_or(0, |(_, batch)| batch.byte_count)
+    }
 }
 
 pub(super) enum Outcome {
@@ -119,15 +127,20 @@ impl ServerState {
         if is_large {
             return self.count_requests(RequestKind::LargeBatch) < MAX_LARGE_BATCHES_IN_FLIGHT;
         }
-        let count = self.count_requests(RequestKind::SmallBatch);
-        count == 0 || count < MAX_SMALL_BATCHES_IN_FLIGHT && self.pipelining_budget.0.try_take(1.0).is_ok()
+        let batches = self.iter_active_requests().filter(|request| request.kind == RequestKind::SmallBatch);
+        let (count, byte_count) =
+            batches.fold((0, 0), |(count, sum), request| (count + 1, sum + request.get_byte_count()));
+        count == 0
+            || count < MAX_SMALL_BATCHES_IN_FLIGHT
+                && byte_count < MAX_SMALL_BYTES_IN_FLIGHT
+                && self.pipelining_budget.0.try_take(1.0).is_ok()
     }
 
     /// Returns whether there is an active group that answers in time.
     pub fn is_writable(&self, is_large: bool) -> bool {
-        let is_blocking = |request: &PendingRequest| is_large || request.kind != RequestKind::LargeBatch;
-        self.active_number.is_some()
-            && !self.iter_active_requests().any(|request| request.is_overdue && is_blocking(request))
+        let is_blocking = |request: &PendingRequest| request.is_overdue && request.kind == RequestKind::LargeBatch;
+        self.get_active_group().is_some_and(|group| !group.is_stalled())
+            && !(is_large && self.iter_active_requests().any(is_blocking))
     }
 
     /// Adds a request of the active group, which is a check if `batch` is `None`. Returns the batch's number.
@@ -180,6 +193,7 @@ impl ServerState {
         request.success_count += usize::from(is_success);
         if request.success_count >= SERVER_WRITE_QUORUM {
             request.batch.iter().for_each(|(batch_number, _)| group.record_durable(*batch_number));
+            group.record_quorum();
             Some(Outcome::Durable(self.requests.swap_remove(index)))
         } else if request.success_count + request.unanswered_count < SERVER_WRITE_QUORUM {
             Some(Outcome::Failed(self.requests.swap_remove(index)))
@@ -200,19 +214,25 @@ impl ServerState {
         server_index
     }
 
-    /// Passes the batches that have become overdue to `redirect_batch`. Returns the active group's number with the
-    /// index of each member that has lagged for too long.
-    pub fn record_tick(&mut self, mut redirect_batch: impl FnMut(&Batch)) -> Vec<(u32, usize)> {
-        for request in self.requests.iter_mut().filter(|request| !request.is_overdue) {
-            let batch = request.batch.as_ref().map(|(_, batch)| batch);
-            request.tick_count += 1;
-            if request.tick_count >= OVERDUE_TICK_COUNT + batch.map_or(0, |batch| batch.byte_count / BYTES_PER_TICK) {
-                request.is_overdue = true;
-                batch.map(&mut redirect_batch);
+    /// Passes the batches that have become overdue to `redirect_batch`. Returns the faults of the active group's members.
+    pub fn record_tick(&mut self, mut redirect_batch: impl FnMut(&Batch)) -> Vec<(usize, MemberFault)> {
+        let mut faults = Vec::new();
+        for group in &mut self.groups {
+            let is_small = |request: &PendingRequest| {
+                request.group_number == group.number && request.kind != RequestKind::LargeBatch
+            };
+            let group_faults = group.record_tick(self.requests.iter().any(is_small));
+            faults.extend(group_faults.into_iter().filter(|_| Some(group.number) == self.active_number));
+            for request in self.requests.iter_mut().filter(|request| request.group_number == group.number) {
+                request.tick_count += 1;
+                let is_overdue = group.is_stalled() && request.kind != RequestKind::LargeBatch
+                    || request.tick_count >= OVERDUE_TICK_COUNT + request.get_byte_count() / BYTES_PER_TICK;
+                if is_overdue && !std::mem::replace(&mut request.is_overdue, true) {
+                    request.batch.iter().for_each(|(_, batch)| redirect_batch(batch));
+                }
             }
         }
-        let Some(group) = self.active_number.and_then(|number| self.find_group(number)) else { return Vec::new() };
-        group.record_tick().into_iter().map(|member_index| (group.number, member_index)).collect()
+        faults
     }
 
     fn replace_active_group(&mut self, number: Option<u32>) {

@@ -137,6 +137,27 @@ async fn server_that_fails_repeatedly_causes_few_groups() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_link_replaces_no_server_and_sends_nothing_to_the_main_bucket() {
+    for latencies in [[200..400, 200..400, 200..400], [1..2, 60..200, 60..200], [1..2, 1..2, 200..400]] {
+        let mut scenario = start_scenario().await;
+        let mut flushes = Vec::new();
+        for step in 0..1000 {
+            // The latency rises gradually, as that of a link whose queue grows.
+            for (connection, latency) in scenario.holder.server_connections.0.iter().zip(&latencies) {
+                connection.set_latency(latency.start.min(step + 1)..latency.end.min(step + 2));
+            }
+            scenario.write_blocks([step % 16]).await;
+            let disk = scenario.disk.clone();
+            flushes.push(tokio::spawn(async move { try_flush(&disk).await }));
+            sleep(Duration::from_millis(10)).await;
+        }
+        let counts = ["log_server_failures", "commit_objects"].map(|name| scenario.holder.get_metric(name));
+        assert_eq!(counts, [0.0; 2], "latencies={latencies:?}");
+        assert!(futures::future::try_join_all(flushes).await.unwrap().iter().all(|is_flushed| *is_flushed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pause_of_the_host_replaces_no_server() {
     let mut scenario = start_scenario().await;
     scenario.write_blocks([0]).await;
