@@ -15,6 +15,8 @@ use crate::util::token_bucket::TokenBucket;
 /// Some stores allow only one write per second to a key.
 pub(crate) const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const PUT_BUDGET_SHARE: f64 = 0.4;
+/// With log servers, checkpoints are nearly all of a host's cost. See `journal/log-server-commits.md`.
+const PUT_BUDGET_SHARE_WITH_SERVERS: f64 = 0.22;
 const PUTS_WITH_HEAD: f64 = 2.0;
 
 /// The log spans at most this many times its size target.
@@ -30,7 +32,8 @@ const HEAD_RELEASE_DELAY: f64 = 2.0;
 const INTERIM_RELEASE_DELAY: f64 = 4.0;
 
 fn get_put_rate(config: &EngineConfig, throttle_factor: f64) -> f64 {
-    config.put_budget as f64 * PUT_BUDGET_SHARE / throttle_factor
+    let share = if config.log_servers.is_empty() { PUT_BUDGET_SHARE } else { PUT_BUDGET_SHARE_WITH_SERVERS };
+    config.put_budget as f64 * share / throttle_factor
 }
 
 fn get_seconds_to_fill(config: &EngineConfig, bytes_per_second: f64) -> f64 {
