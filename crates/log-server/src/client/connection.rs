@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -27,8 +28,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_SIZE: usize = 2 * MAX_BATCH_SIZE;
 const MAX_UNANSWERED_COUNT: usize = 16_384;
 
+pub type Spawner = Arc<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
+
 pub struct Connection {
     endpoint: Arc<Endpoint>,
+    spawn_task: Spawner,
     state: Mutex<State>,
     /// Wakes the task for output that the sender did not write.
     has_output: Notify,
@@ -67,8 +71,8 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(endpoint: Arc<Endpoint>) -> Arc<Self> {
-        Arc::new(Self { endpoint, state: Mutex::default(), has_output: Notify::new() })
+    pub fn new(endpoint: Arc<Endpoint>, spawn_task: Spawner) -> Arc<Self> {
+        Arc::new(Self { endpoint, spawn_task, state: Mutex::default(), has_output: Notify::new() })
     }
 
     pub fn count_unanswered(&self) -> usize {
@@ -102,7 +106,7 @@ impl Connection {
         state.unanswered.insert(state.last_request_id, (handler, frame_size));
         state.unanswered_size += frame_size;
         if !std::mem::replace(&mut state.has_task, true) {
-            self.endpoint.runtime.spawn(self.clone().run_task());
+            (self.spawn_task)(Box::pin(self.clone().run_task()));
         }
         Ok(())
     }

@@ -21,16 +21,11 @@ pub struct Endpoint {
     port: u16,
     has_tls: bool,
     credentials: Arc<dyn ClientCredentials>,
-    pub runtime: tokio::runtime::Handle,
 }
 
 impl Endpoint {
     /// The error does not quote `url`, which may contain a password.
-    pub fn parse(
-        url: &str,
-        credentials: Arc<dyn ClientCredentials>,
-        runtime: tokio::runtime::Handle,
-    ) -> Result<Self, String> {
+    pub fn parse(url: &str, credentials: Arc<dyn ClientCredentials>) -> Result<Self, String> {
         let parse_parts = || {
             let url = url::Url::parse(url).ok()?;
             let is_plain = url.username().is_empty() && url.password().is_none() && matches!(url.path(), "" | "/");
@@ -39,7 +34,7 @@ impl Endpoint {
             (is_valid && matches!(url.scheme(), "tcp" | "tls")).then_some((host, url.port()?, url.scheme() == "tls"))
         };
         let (host, port, has_tls) = parse_parts().ok_or("expected tls://HOST:PORT or tcp://HOST:PORT")?;
-        let endpoint = Self { host, port, has_tls, credentials, runtime };
+        let endpoint = Self { host, port, has_tls, credentials };
         match endpoint.host {
             _ if has_tls && endpoint.credentials.get_authorities().is_none() => Err(AUTHORITIES_ERROR.into()),
             ServerName::IpAddress(address) if !endpoint.is_allowed(address.into()) => Err(CLEARTEXT_ERROR.into()),

@@ -6,12 +6,13 @@ mod endpoint;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use wakedisk_log_protocol::{
     LogServerClient, LogServerConnector, LogServerResult, MAX_SMALL_BATCH_SIZE, Request, ResponseHandler,
 };
 
-use self::connection::Connection;
+use self::connection::{Connection, Spawner};
 use self::endpoint::Endpoint;
 
 /// The reads of one host that a server runs in parallel.
@@ -35,12 +36,17 @@ pub trait ClientCredentials: Send + Sync + 'static {
 pub fn create_connector(runtime: tokio::runtime::Handle, credentials: impl ClientCredentials) -> LogServerConnector {
     let credentials: Arc<dyn ClientCredentials> = Arc::new(credentials);
     let clients = Mutex::new(HashMap::<String, Arc<Client>>::new());
+    // The answers to one batch arrive together. With a task for each connection, tokio would wake a second thread.
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    runtime.spawn(receiver.for_each_concurrent(None, std::convert::identity));
+    let join_shared_task: Spawner = Arc::new(move |task| drop(sender.unbounded_send(task)));
+    let spawn_task: Spawner = Arc::new(move |task| drop(runtime.spawn(task)));
     Arc::new(move |url| {
-        let endpoint = Arc::new(Endpoint::parse(url, credentials.clone(), runtime.clone())?);
+        let endpoint = Arc::new(Endpoint::parse(url, credentials.clone())?);
         let create_client = || {
-            let create_connection = || Connection::new(endpoint.clone());
+            let create_connection = || Connection::new(endpoint.clone(), spawn_task.clone());
             Arc::new(Client {
-                small_appends: std::array::from_fn(|_| create_connection()),
+                small_appends: std::array::from_fn(|_| Connection::new(endpoint.clone(), join_shared_task.clone())),
                 large_appends: create_connection(),
                 control: create_connection(),
                 reads: std::array::from_fn(|_| create_connection()),
