@@ -9,7 +9,7 @@ use crate::fixture::*;
 
 async fn start_fixture(host_count: usize) -> Fixture {
     let store = StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() });
-    let log_servers = LogServerConfig { count: 3, args: vec!["--capacity=128M".into()], ..LogServerConfig::default() };
+    let log_servers = LogServerConfig { count: 3, ..LogServerConfig::default() };
     let config = ClusterConfig { host_count, log_servers, store, ..ClusterConfig::new(BINARY) };
     Fixture::from_cluster(Cluster::start(config).await.unwrap())
 }
