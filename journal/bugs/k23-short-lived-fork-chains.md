@@ -1,6 +1,6 @@
 # K23: a chain of short-lived forks keeps its overwritten data
 
-**Open. Found by** the [measurements of space](../space.md). Each fork overwrites a quarter of the disk, lives for 2 s, and is purged once
+**Fixed. Found by** the [measurements of space](../space.md). Each fork overwrites a quarter of the disk, lives for 2 s, and is purged once
 it has a fork. `leads/fork_chain_keeps_garbage.py` measured 8.8 times the disk's size after 40 forks.
 
 **Cause.** Random overwrites empty no pack, so only compaction frees space. The transfer of the parent's packs, the merge and the copy
@@ -31,12 +31,21 @@ Every released collector relies on the rule that no later version of a head gain
 that rule, and one paused collector of 0.3.0 suffices for the counterexample of the third row. A newer format of the tombstone does
 not stop a collector that has already read it.
 
-**Decision.** Nothing was changed, because the only design that delays no wake can lose data during a rolling upgrade. The garbage is
+**Decision for 0.4.0.** Nothing was changed, because the only design that delays no wake can lose data during a rolling upgrade. The garbage is
 collected once a fork lives longer, or by a `wakedisk gc` while the newest fork sleeps.
 
-**Test.** `leads/fork_chain_keeps_garbage.py` is an expected failure.
+**The safe order was not built.** With format 5 it would be allowed, but it does not suffice. The descendants merge their runs in every
+checkpoint, so the copy can be published only by redirecting fragments, in a swap of a head that is nearly always held or pinned. The plan would
+have to reach that holder, and every collector would change its order.
 
-**With format 5.** The gate removes the objection of a rolling upgrade, but the safe order is still not built. It changes the order of every
-collection, and a holder's inventory, which is listed once and then kept. A second design needs no new rule: GC plans the copy on any ancestor, and a
-descendant's wake copies those fragments to its own packs, and publishes the unchanged ones with its sleep. That adds the copy and a whole merge to a sleep,
-and works only if the plan reaches the host of that wake. Neither was measured.
+**Fix.** A copy needs no ownership; only a deletion does. Every fourth generation therefore copies its sparse inherited packs at its first wake, and the
+ordinary collection frees them when the transfers arrive. The check takes the usage pages, one LIST for each ancestor with packs, and the parent's head and
+pins, so that the many forks of one purged base do not each copy it. A user's sleep or snapshot waits for the result, for at most 5 s after the wake.
+
+In the engine's test with 40 forks and 20 to 200 ms of simulated latency, the packs end at 6.9 times the disk without the fix. With it they
+stay between 1.5 and 3.0 if the parent is purged before the fork's wake, and reach 4.6 if it is purged after the sleep.
+
+The wait was first in the disk's own sleep. A forced wake gives the holder only 1.5 s before it takes the whole host over, so the wait moved to the requests of users, outside
+the disk's lock.
+
+**Tests.** `space::compacts_a_chain_of_forks_that_are_purged_before_their_parents_are_collected`, and `leads/fork_chain_keeps_garbage.py`.

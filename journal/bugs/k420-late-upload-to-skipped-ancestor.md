@@ -8,5 +8,10 @@ The first guess was that the check merely ran before GC had deleted them. A furt
 tombstone leaves its packs to the successor (`SkipTransferredTombstone`), which no longer lists them. They go only once the
 tombstone has no descendant. That rule and the shortcuts are older than the check.
 
-Deleting them needs a new rule, that a skipped ancestor's packs are garbage, and therefore a change of the model. Until then
-the check leaves out exactly the packs of final tombstones and of skipped ancestors.
+**Fix.** The first plan was a new rule, that every pack of a skipped ancestor is garbage. But release 0.3.0 could write a wrong shortcut, and
+that rule would turn it into data loss. The examination of a tombstone that has packs instead follows its successors to the owner, and if
+that skips it, deletes the packs that no run of the owner names. That is the owner's ordinary collection with one more ancestor, so it needs
+no new rule. A collector whose maintenance was preempted by a purge examines the tombstone itself, and the audit covers one that has crashed.
+
+**Tests.** `inheritance::deletes_a_late_upload_to_an_ancestor_that_a_shortcut_skips`, and `keeps_the_referenced_packs_of_an_ancestor_that_a_shortcut_skips`,
+which fails with the first plan. The simulator's check has no exemption any more.

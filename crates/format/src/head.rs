@@ -58,6 +58,8 @@ pub struct Snapshot {
     pub content_id: Option<ContentId>,
     /// The Unix second from which GC deletes the snapshot.
     pub expires_at: Option<u64>,
+    /// That of its disk.
+    pub fork_depth: u64,
 }
 
 impl Snapshot {
@@ -232,6 +234,8 @@ pub struct Head {
     pub reservation: Option<Reservation>,
     /// No version has had a snapshot, so the disk has neither a page of snapshots nor a pin that keeps one.
     pub has_never_had_snapshot: bool,
+    /// The number of ancestors, as far as this release has forked them. It only schedules compaction.
+    pub fork_depth: u64,
 }
 
 impl Head {
@@ -271,6 +275,7 @@ impl Head {
             was_never_live: false,
             reservation: None,
             has_never_had_snapshot: false,
+            fork_depth: 0,
         }
     }
 

@@ -76,6 +76,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         size: 512,
         generation: 8,
         manifest: manifest.clone(),
+        fork_depth: 19,
     };
     let holder = Some(Holder { log_id: 4.into(), host_name: "hôte".to_owned(), api_url: "url".to_owned(), number: 3 });
     let head = Head {
@@ -96,6 +97,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         labels: [("key".to_owned(), "clé".to_owned()), ("empty".to_owned(), String::new())].into(),
         is_quiesced: true,
         has_never_had_snapshot: true,
+        fork_depth: 19,
         last_holder: holder.clone().map(|holder| wakedisk_format::LastHolder {
             holder,
             attachment_id: 18.into(),

@@ -235,7 +235,7 @@ fn maps_each_rule_of_undelete_to_an_engine_test() {
         RetainMovedDisk: "undelete::keeps_snapshots_ancestors_and_forks_across_an_undelete",
         ConfirmOnlyLiveHead: "undelete::previous_head_of_an_undeleted_disk_neither_confirms_a_fork_nor_is_purged",
         IgnoreWallClock: "undelete::purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts",
-        MeasureRetentionPerVersion: "undelete::purges_after_a_day_despite_a_wrong_clock_two_collectors_and_restarts",
+        MeasureRetentionPerVersion: "rules::gc_queue::time_that_another_collector_has_deducted_does_not_count_again",
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
+use std::time::Duration;
 
 use az::StrictAs;
 use wakedisk_format::{BlockMask, CHUNK_SIZE, Location, PackId, PackPosition};
@@ -12,6 +13,9 @@ use crate::error::Result;
 use crate::packs::layer::ChunkView;
 use crate::packs::rewrite::{MovedFragment, Rewrite, move_fragments};
 use crate::packs::writer::PackWriter;
+
+/// Counts from the wake.
+const CHAIN_COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps the watermark at or below a pack that is uploaded while other checkpoints run.
 pub(crate) struct PackReservation {
@@ -68,6 +72,17 @@ impl Disk {
         let fragments = views.iter().flat_map(|view| view.fragments.iter().map(|fragment| (view.chunk, *fragment)));
         let rewrite = Rewrite { fragments: fragments.collect(), ..Rewrite::default() };
         self.publish_rewrites(vec![self.upload_rewrite(Class::Prefetch, rewrite).await?]).await
+    }
+
+    /// Makes [`Self::wait_for_chain_compaction`] wait until the result is dropped.
+    pub(crate) fn begin_chain_compaction(&self) -> impl Send + use<> {
+        self.chain_compaction.clone().try_lock_owned().ok()
+    }
+
+    /// Lets the next fork start from compacted packs. A caller must hold no lock that a forced wake's release needs,
+    /// because that takes this host over if it is slow.
+    pub async fn wait_for_chain_compaction(&self) {
+        drop(tokio::time::timeout_at(self.opened_at + CHAIN_COMPACTION_TIMEOUT, self.chain_compaction.lock()).await);
     }
 
     pub(crate) fn reserve_pack(&self) -> Result<PackReservation> {

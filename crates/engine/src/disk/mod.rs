@@ -104,6 +104,8 @@ pub struct Disk {
     requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
     history_saved: Notify,
+    /// See [`Self::begin_chain_compaction`].
+    chain_compaction: Arc<tokio::sync::Mutex<()>>,
     /// Signals the change to [`Phase::Closed`].
     closed: CancellationToken,
 }
@@ -156,6 +158,7 @@ impl Disk {
             requests,
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
+            chain_compaction: Arc::default(),
             closed: CancellationToken::new(),
             services,
         });

@@ -15,6 +15,7 @@ use wakedisk_store::{Class, Direction, SaturatingDuration};
 
 use super::compaction::{Victim, is_relocation_needed, measure_usage};
 use super::follow_up::FollowUp;
+use super::fork_chains::start_chain_compaction;
 use super::inheritance::{find_erasure_pack, find_unmerged_pack};
 use super::pins::get_pending_releases;
 use super::roots::{Roots, get_own_runs};
@@ -80,6 +81,9 @@ pub(crate) fn run_awake_collection(
     let inventory = is_enabled.then(|| collector.packs.inventories.register_inventory(disk.id()));
     // No import, holder or maintenance has published a pack of such a disk.
     let is_new = head.epoch == 1 && head.watermark == PackPosition::default();
+    if is_enabled && is_new {
+        start_chain_compaction(&collector, &disk, head);
+    }
     async move {
         let packs = match inventory {
             Some(inventory) => collect_until_closed(&collector, &disk, inventory, is_new).await,

@@ -12,6 +12,7 @@ mod compatible_passes;
 mod deletions;
 mod entries;
 mod follow_up;
+mod fork_chains;
 mod gaps;
 mod inheritance;
 mod jobs;

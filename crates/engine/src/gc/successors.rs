@@ -36,7 +36,8 @@ impl GcContext<'_> {
         Ok(Some(owner.key))
     }
 
-    /// Rule `CollectSkippedAncestor`: a host that was paused can upload a pack to `ancestor` after a shortcut has skipped it.
+    /// A host that was paused can upload a pack to `ancestor` after a shortcut has skipped it. Rule
+    /// `RetainEveryRunOfSuccessor` decides, as in the collection of `owner`.
     async fn delete_skipped_packs(self, ancestor: &StoredHead, owner: StoredHead) -> Result<()> {
         let mut inherited = self.find_inherited_disks(&owner.head).await?;
         if inherited.iter().any(|stored| stored.head.id == ancestor.head.id) {

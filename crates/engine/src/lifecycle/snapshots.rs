@@ -111,6 +111,9 @@ impl DiskManager {
         lifetime: Option<Duration>,
         policy: InterruptionPolicy,
     ) -> Result<StoredHead> {
+        if let Some(disk) = self.get_open_disk(disk_name) {
+            disk.wait_for_chain_compaction().await;
+        }
         let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
         // `created_at` is rounded down, and a snapshot must not expire early.
         let expires_at = lifetime.map(|lifetime| lifetime.as_secs().saturating_add(created_at + 1));

@@ -123,6 +123,7 @@ pub(crate) fn commit_fork(head: &mut Head, parent: Parent, snapshot: &Snapshot) 
     assert_eq!(parent.snapshot_id, snapshot.id, "the fork is of another snapshot");
     (head.state, head.size, head.manifest) = (DiskState::Live, snapshot.size, snapshot.manifest.clone());
     (head.parent, head.parent_snapshot_name) = (Some(parent), snapshot.name.clone());
+    head.fork_depth = snapshot.fork_depth.saturating_add(1);
     head.inherited_content = snapshot.content_id.map(|id| InheritedContent { generation: head.generation, id });
 }
 
@@ -400,6 +401,7 @@ pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<Snapsho
         previous_manifest: None,
         content_id: None,
         expires_at: None,
+        fork_depth: head.fork_depth,
     });
 }
 

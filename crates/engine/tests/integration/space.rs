@@ -200,6 +200,33 @@ async fn compacts_a_chain_of_forks_that_live_for_less_than_a_pass_and_a_checkpoi
 }
 
 #[tokio::test(start_paused = true)]
+async fn compacts_a_chain_of_forks_that_are_purged_before_their_parents_are_collected() {
+    for is_parent_purged_first in [true, false] {
+        let cluster = Cluster::default();
+        let host = cluster.start_configured_host(|config| config.gc = Default::default()).await;
+        let (mut image, mut random) =
+            (host.create_filled_disk("fork-0", BLOCK_COUNT).await, SmallRng::seed_from_u64(4));
+        host.connection.set_latency(20..200);
+        for depth in 1..=40 {
+            let (parent, name) = (format!("fork-{}", depth - 1), format!("fork-{depth}"));
+            host.create_snapshot(&parent, "base").await;
+            host.sleep_disk(&parent).await;
+            host.create_fork(&name, &parent, "base").await;
+            if is_parent_purged_first {
+                host.delete_disk(&parent).await;
+            }
+            image.write_blocks(&*host.wake_disk(&name).await, choose_blocks(&mut random, BLOCK_COUNT / 4)).await;
+            if !is_parent_purged_first {
+                host.delete_disk(&parent).await;
+            }
+        }
+        host.sleep_disk("fork-40").await;
+        assert_space_ratio(&cluster, BLOCK_COUNT * 3);
+        cluster.assert_content("fork-40", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn compacts_a_disk_on_which_a_merge_is_always_due() {
     let mut peak_ratios = Vec::new();
     for seed in 0..7 {

@@ -41,6 +41,7 @@ define_message!(Head => HeadMessage {
     // Release 0.4.0 writes tag 55.
     #[prost(bool, tag = "56")] is_quiesced: bool,
     #[prost(bool, tag = "65")] has_never_had_snapshot: bool,
+    #[prost(uint64, tag = "66")] fork_depth: u64,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
 });
 
@@ -95,6 +96,7 @@ define_message!(Snapshot => SnapshotMessage {
     #[prost(uint64, tag = "8")] sequence: u64,
     #[prost(message, optional, tag = "9")] content_id: Option<ContentIdMessage>,
     #[prost(uint64, optional, tag = "10")] expires_at: Option<u64>,
+    #[prost(uint64, tag = "11")] fork_depth: u64,
 });
 
 define_message!(ContentId => ContentIdMessage {

@@ -210,6 +210,12 @@ async fn sleep_disk(
     let attachment_id = query.attachment.as_deref().map(parse_attachment_id).transpose()?;
     let expected_version = query.if_content_version.as_deref().map(str::parse).transpose()?;
     let sleep = async {
+        // The request of a forced wake has one of these flags, and a short timeout.
+        if let Some(disk) =
+            daemon.engine.get_open_disk(&name).filter(|_| !query.discard_unflushed && !query.provisional)
+        {
+            disk.wait_for_chain_compaction().await;
+        }
         match (query.provisional, expected_version) {
             (true, Some(version)) => daemon.exports.release_disk_provisionally(&name, attachment_id, version).await,
             (true, None) => Err(HostError::invalid_argument("`provisional` requires `if_content_version`")),

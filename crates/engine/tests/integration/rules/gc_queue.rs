@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_engine::EngineConfig;
-use wakedisk_format::{GC_CLOCK_KEY, GC_QUEUE_PREFIX};
+use wakedisk_format::{GC_CLOCK_KEY, GC_QUEUE_PREFIX, Head};
 use wakedisk_test_support::Method;
 
 use crate::fixture::{Cluster, Gate, Host, parse_name, sleep_seconds};
@@ -131,4 +131,20 @@ async fn retention_excludes_the_step_of_the_clock_that_began_before_it() {
 #[tokio::test(start_paused = true)]
 async fn retention_starts_again_on_a_replaced_clock() {
     check_retention_after_stalled_clock(300, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_that_another_collector_has_deducted_does_not_count_again() {
+    let (cluster, key) = (Cluster::default(), "heads/disk/00000000");
+    let host = delete_disk(&cluster, 100).await;
+    host.collect_garbage().await;
+    sleep_seconds(60).await;
+    let head = Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
+    let deducted = Head { swap_count: head.swap_count + 1, retention_millis: 40_000, ..head };
+    cluster.store.set_object(key, Some(deducted.encode(key)));
+    host.collect_garbage().await;
+    assert_eq!(cluster.count_objects("packs/"), 1);
+    sleep_seconds(40).await;
+    host.collect_garbage().await;
+    cluster.assert_no_data();
 }
