@@ -123,8 +123,8 @@ impl HeadStore {
     /// Returns the last head of `name` in one listing. The requests grow with the logarithm of the incarnations.
     async fn list_last_key(&self, requester: Requester, name: &DiskName) -> Option<DiskKey> {
         let prefix = keys::format_incarnations_prefix(name);
-        // Markers start with `-`, and sort before this.
-        let (mut after, mut last_key) = (format!("{prefix}."), None);
+        // Markers start with `-`, and sort before this. MinIO refuses a path component `.` here.
+        let (mut after, mut last_key) = (format!("{prefix}0"), None);
         loop {
             let mut page = self.store.list_page(requester, &prefix, Some(&after), MAX_KEYS_PER_REQUEST).await;
             let listed_keys = page.objects.iter().filter_map(|object| keys::parse_head_key(&object.key));

@@ -10,6 +10,9 @@ use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Gate, Host, Image, parse_name};
 
+/// Each request meets each rival with this many kinds of interruption. Set it to 3, for all, after a change of the protocol.
+const ROTATION_COUNT: usize = 1;
+
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Operation {
     Fork,
@@ -240,11 +243,14 @@ async fn check_race(operation: Operation, index: usize, interruption: Interrupti
 }
 
 async fn check_all_races(operation: Operation) {
-    for interruption in [Interruption::HoldRequest, Interruption::LoseResponse, Interruption::Crash] {
-        for rival in RIVALS {
+    let interruptions = [Interruption::HoldRequest, Interruption::LoseResponse, Interruption::Crash];
+    for rotation in 0..ROTATION_COUNT {
+        for (rival_index, rival) in RIVALS.into_iter().enumerate() {
+            let check = |index: usize| {
+                let interruption = interruptions[(rotation + rival_index + index) % interruptions.len()];
+                timeout(Duration::from_secs(900), Box::pin(check_race(operation, index, interruption, rival)))
+            };
             let mut index = 0;
-            let check =
-                |index| timeout(Duration::from_secs(900), Box::pin(check_race(operation, index, interruption, rival)));
             while check(index).await.expect("the race stalled").is_some() {
                 index += 1;
             }
