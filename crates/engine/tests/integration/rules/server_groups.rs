@@ -158,6 +158,23 @@ async fn slow_link_replaces_no_server_and_sends_nothing_to_the_main_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_host_replaces_a_silent_member_whatever_its_lease() {
+    for lease_duration in [Duration::ZERO, Duration::from_secs(2)] {
+        let servers = LogServers::new(3);
+        servers.0[2].kill();
+        let cluster = Cluster { log_servers: Some(servers.clone()), ..Cluster::default() };
+        let scenario = Scenario::start_in_cluster(cluster, |config| {
+            (config.log_servers, config.lease_duration) = (servers.list_urls(), lease_duration);
+        })
+        .await;
+        servers.0[1].pause();
+        servers.0[2].start();
+        sleep_seconds(20).await;
+        assert_eq!(list_groups(&scenario), [[0, 2]], "lease_duration={lease_duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pause_of_the_host_replaces_no_server() {
     let mut scenario = start_scenario().await;
     scenario.write_blocks([0]).await;
