@@ -298,7 +298,8 @@ impl Replay<'_> {
                 }
             };
             if self.takeover.salvaged_disk.is_some() {
-                stored.head = Head { generation, manifest, ..head };
+                recover_disk(&mut head, self.log_id, generation, manifest, None);
+                stored.head = head;
                 break;
             }
             let is_evicted = self.descriptor.is_evicted(head.attachment_id);

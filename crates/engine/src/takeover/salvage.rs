@@ -12,7 +12,7 @@ use super::{Goal, Recoverer};
 use crate::bucket::StoredHead;
 
 impl Recoverer {
-    /// Returns the head of `stored` at the end of the unbroken chain that the servers still have, without publishing it. It
+    /// Returns the head of `stored`, released at the end of the unbroken chain that the servers still have, without publishing it. It
     /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the chain cannot be replayed.
     pub async fn salvage_disk(
         self: &Arc<Self>,
