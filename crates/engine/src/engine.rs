@@ -143,7 +143,8 @@ impl Engine {
             log_stores::probe_log_stores(&own_log_stores),
             admission::check_bucket(&config, &gate, &descriptors)
         )?;
-        let server_pool = log_servers::start_server_pool(&config, &log_servers, &gate, &supervisor).await?;
+        let server_pool =
+            log_servers::start_server_pool(&config, &log_servers, &gate, &descriptors, &supervisor).await?;
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };

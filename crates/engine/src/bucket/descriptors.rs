@@ -21,6 +21,8 @@ use crate::util::reread::read_until_confirmed;
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
 
+const LOG_SERVER_MARKER_KEY: &str = "cluster/log-servers";
+
 /// One version of a descriptor.
 #[derive(Debug, Clone)]
 pub(crate) struct StoredDescriptor {
@@ -221,6 +223,18 @@ impl DescriptorStore {
 
     pub async fn has_superseded_marker(&self, log_id: LogId) -> bool {
         self.store.get(Class::Control.into(), &format_superseded_marker_key(log_id), None).await.is_some()
+    }
+
+    /// Records that logs of this bucket may have the long lease of log servers, which a lost descriptor no longer shows.
+    pub async fn create_log_server_marker(&self) {
+        let key = LOG_SERVER_MARKER_KEY;
+        if !self.has_log_server_marker().await {
+            self.store.put_immutable(Class::Control.into(), key, encode_object(key, &Marker)).await;
+        }
+    }
+
+    pub async fn has_log_server_marker(&self) -> bool {
+        self.store.get(Class::Control.into(), LOG_SERVER_MARKER_KEY, None).await.is_some()
     }
 
     pub async fn read_cordon(&self, host_name: &str) -> bool {

@@ -9,7 +9,7 @@ use wakedisk_format::SERVER_GROUP_SIZES;
 use wakedisk_log_protocol::LogServerError;
 
 use super::Engine;
-use crate::bucket::{FormatGate, LogServers};
+use crate::bucket::{DescriptorStore, FormatGate, LogServers};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::log::{LogServerInfo, ServerPool};
@@ -24,6 +24,7 @@ pub(super) async fn start_server_pool(
     config: &EngineConfig,
     log_servers: &LogServers,
     gate: &FormatGate,
+    descriptors: &DescriptorStore,
     supervisor: &Arc<Supervisor>,
 ) -> Result<Arc<ServerPool>> {
     let connect = |url: &String| Ok((url.clone(), log_servers.connect(url)?));
@@ -35,7 +36,7 @@ pub(super) async fn start_server_pool(
     for server_index in 0..pool.servers.len() {
         supervisor.spawn_service("log server status", pool.clone().monitor_server(server_index));
     }
-    _ = timeout(STATUS_TIMEOUT, pool.wait_for_statuses()).await;
+    _ = futures::join!(timeout(STATUS_TIMEOUT, pool.wait_for_statuses()), descriptors.create_log_server_marker());
     check_zones(&pool).inspect_err(|_| supervisor.stop_tasks())?;
     for LogServerInfo { url, error, .. } in pool.servers.iter().map(|server| server.get_info()) {
         error.inspect(|error| tracing::warn!(log_server = url, error, "a log server is not used until it works"));

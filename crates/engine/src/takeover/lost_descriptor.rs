@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use tokio::time::sleep;
 use wakedisk_format::{LANES_PER_RANGE, LogDescriptor, LogId, LogState};
 use wakedisk_store::Class;
 
 use super::{Goal, Recoverer, TakeoverRequest};
-use crate::config::EngineConfig;
+use crate::config::{EngineConfig, SERVER_LEASE_DURATION};
 use crate::error::Result;
 use crate::protocol::descriptor::{HostStatus, LOST_CHECKPOINT_TABLE, open_log};
 use crate::util::request_scope::check_request_scope;
@@ -23,15 +22,18 @@ impl Recoverer {
             floors.resize(floors.len().max(id.lane + 1), 0);
             floors[id.lane] = id.slot;
         }
-        let defaults = open_log(&EngineConfig::default(), self.environment.generate_random(), HostStatus::default());
-        // The log's host had the default lease, or none, or log servers like another host.
-        let lease_milliseconds = defaults.lease_milliseconds.max(self.find_longest_server_lease().await);
+        // The log's host had the default lease, or none, or that of log servers.
+        let mut config = EngineConfig::default();
+        if self.descriptors.has_log_server_marker().await {
+            config.lease_duration = SERVER_LEASE_DURATION;
+        }
+        let defaults = open_log(&config, self.environment.generate_random(), HostStatus::default());
         let descriptor = LogDescriptor {
             state: LogState::Sealing,
             floors,
             checkpoint_table: Some(LOST_CHECKPOINT_TABLE),
             nonce: defaults.nonce,
-            lease_milliseconds,
+            lease_milliseconds: defaults.lease_milliseconds,
             host_format_version: defaults.host_format_version,
             ..LogDescriptor::default()
         };
@@ -41,14 +43,5 @@ impl Recoverer {
             self.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon)).wait_for_result().await?;
         }
         Ok(())
-    }
-
-    /// Returns the highest `lease_milliseconds` of the listed logs that have used log servers, or 0.
-    async fn find_longest_server_lease(&self) -> u64 {
-        let log_ids = self.descriptors.list_logs(Class::Control).await;
-        let reads = log_ids.into_iter().map(|log_id| self.descriptors.read_descriptor(Class::Control, log_id));
-        let descriptors = join_all(reads).await.into_iter().flatten().map(|stored| stored.descriptor);
-        let leases = descriptors.filter(|log| log.next_server_group_number > 0).map(|log| log.lease_milliseconds);
-        leases.max().unwrap_or(0)
     }
 }

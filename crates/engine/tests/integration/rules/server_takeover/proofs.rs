@@ -232,8 +232,6 @@ async fn discard_keeps_the_unbroken_chain_that_the_last_server_has() {
 #[tokio::test(start_paused = true)]
 async fn host_without_log_servers_outwaits_a_holder_whose_descriptor_is_lost() {
     let mut scenario = start_scenario().await;
-    let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
-    let _other_host = start_passive_host(&scenario.cluster, |config| config.log_servers = urls).await;
     flush_to_two_servers(&mut scenario, [0]).await;
     scenario.cluster.store.set_object(&scenario.descriptor_key, None);
     scenario.peer.discard_flushes("disk").await;
