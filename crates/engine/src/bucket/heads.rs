@@ -104,6 +104,7 @@ pub(crate) struct HeadStore {
     snapshots_per_page: usize,
     /// Heads that are known to have an incarnation marker.
     pub(super) marked_keys: BoundedMap<DiskKey, ()>,
+    pub(super) swapped_keys: BoundedMap<DiskId, DiskKey>,
     /// With the time of its swap, if a wake may start from that version.
     pub(super) recent_heads: BoundedMap<DiskName, (StoredHead, Option<Instant>)>,
     /// The keys that [`Self::resolve_ancestor`] has found by a search.
@@ -139,6 +140,7 @@ impl HeadStore {
             snapshot_pages,
             snapshots_per_page,
             marked_keys: create_bounded_map(MAX_MARKED_KEY_COUNT),
+            swapped_keys: create_bounded_map(MAX_MARKED_KEY_COUNT),
             recent_heads: create_bounded_map(MAX_RECENT_HEAD_COUNT),
             ancestor_keys: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),
             missing_ancestors: create_bounded_map(MAX_ANCESTOR_KEY_COUNT),

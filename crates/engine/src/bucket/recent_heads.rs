@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use wakedisk_format::{DiskKey, DiskName, DiskState};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState};
 use wakedisk_store::Class;
 
 use super::{HeadStore, HeadWrite, StoredHead};
@@ -17,6 +17,9 @@ impl HeadStore {
     pub(super) fn record_recent_head(&self, class: Class, write: &HeadWrite) {
         let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) = write;
         let (StoredHead { key, head, .. }, mut heads) = (stored, self.recent_heads.lock());
+        if class == Class::Control {
+            self.swapped_keys.lock().insert(head.id, key.clone());
+        }
         let was_known = heads.remove(&key.name).is_some();
         if head.state == DiskState::Live && (was_known || class == Class::Control) {
             let has_guest =
@@ -24,6 +27,11 @@ impl HeadStore {
             let is_released = !has_guest && matches!(write, HeadWrite::Written(_));
             heads.insert(key.name.clone(), (stored.clone(), is_released.then(Instant::now)));
         }
+    }
+
+    /// Returns a key at which a request has recently swapped the head of `disk_id`.
+    pub fn find_swapped_key(&self, disk_id: DiskId) -> Option<DiskKey> {
+        self.swapped_keys.lock().get(&disk_id).cloned()
     }
 
     /// Returns the key at which `name` was last live.

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, ForkSpecification, WakeMode};
 use wakedisk_format::{DiskKey, Head, keys};
-use wakedisk_test_support::Method;
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
 use crate::rules::script::create_unfinalized_cluster;
@@ -181,4 +181,24 @@ async fn hosts_share_the_limit_on_hedged_requests_for_one_base() {
     }
     drop(other_hosts);
     cluster.assert_content("fork-99", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collects_what_a_late_copy_has_created_again() {
+    for prefix in ["packs/", "pins/", "live/fork/"] {
+        let cluster = Cluster::default();
+        let host = cluster.start_configured_host(|config| config.write_hedge_count = 3).await;
+        let image = host.create_filled_disk("parent", 4).await;
+        host.create_snapshot("parent", "base").await;
+        sleep_seconds(60).await;
+        let keys = cluster.store.list_keys(prefix);
+        host.inject_fault(Method::Put, prefix, 0, Fault::FailThenApply(Duration::from_secs(20)));
+        host.create_fork("fork", "parent", "base").await;
+        host.update_disk("fork", &image, 0..1).await;
+        host.delete_disk("fork").await;
+        for (seconds, is_created) in [(12, false), (10, true), (90, false)] {
+            sleep_seconds(seconds).await;
+            assert_eq!(cluster.store.list_keys(prefix) != keys, is_created, "prefix={prefix} seconds={seconds}");
+        }
+    }
 }

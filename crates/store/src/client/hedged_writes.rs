@@ -2,7 +2,7 @@
 //!
 //! Each copy may take effect late, exactly like a request that has timed out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 
 use super::{Method, Store, WriteOutcome, compute_md5_etag};
 use crate::{Direction, ETag, Object, Priority, PutCondition, Requester, StoreError};
@@ -21,6 +23,30 @@ const MAX_SAMPLE_COUNT: usize = 64;
 const MIN_LATENCY_SPREAD: Duration = Duration::from_millis(10);
 /// A GET costs a twelfth of a PUT.
 const READ_COPIES_PER_WRITE_COPY: usize = 2;
+/// No object is deleted sooner after its creation, except the pin of a fork that fails.
+const MAX_PROMPT_COPY_DURATION: Duration = Duration::from_secs(1);
+const MAX_LATE_COPY_COUNT: usize = 4096;
+
+/// The keys for [`Store::take_late_copies`].
+#[derive(Default)]
+pub(super) struct LateCopies {
+    keys: Mutex<BTreeSet<String>>,
+    added: Notify,
+}
+
+impl LateCopies {
+    fn record_copy(&self, key: &str, result: &Result<ETag, StoreError>, duration: Duration) {
+        let may_be_late = match result {
+            Ok(_) => duration > MAX_PROMPT_COPY_DURATION,
+            Err(error) => !matches!(error, StoreError::PreconditionFailed | StoreError::Throttled),
+        };
+        let mut keys = self.keys.lock();
+        if may_be_late && keys.len() < MAX_LATE_COPY_COUNT {
+            keys.insert(key.to_owned());
+            self.added.notify_one();
+        }
+    }
+}
 
 /// The latencies of the last small PUTs.
 #[derive(Default)]
@@ -52,6 +78,12 @@ impl Store {
             && self.recent_latencies.lock().has_wide_spread()
     }
 
+    /// Waits for keys to which a copy was written long after its caller continued, or may still be written.
+    pub async fn take_late_copies(&self) -> BTreeSet<String> {
+        self.late_copies.added.notified().await;
+        std::mem::take(&mut self.late_copies.keys.lock())
+    }
+
     /// Makes `copy_count` single attempts. They run to completion, because cancelling one would close its connection.
     fn spawn_put_copies(
         self: &Arc<Self>,
@@ -72,7 +104,10 @@ impl Store {
                 if !sender.is_closed() {
                     let operation = store.health.start_operation(requester, Method::Put, &key);
                     let request = store.backend.put(&key, vec![body], condition);
-                    drop(sender.try_send(store.send_request(&operation, byte_count, 0, request).await));
+                    let (sent_at, result) =
+                        (Instant::now(), store.send_request(&operation, byte_count, 0, request).await);
+                    store.late_copies.record_copy(&key, &result, sent_at.elapsed());
+                    drop(sender.try_send(result));
                 }
             });
         }
