@@ -214,6 +214,32 @@ async def finalize_many_disks(cluster: Cluster, has_trigger: bool) -> Any:
     return {command: difference for command, difference in differences.items() if difference}
 
 
+async def finalize_without_old_hosts(cluster: Cluster, has_trigger: bool) -> Any:
+    """`list --host` and `drain` find the disks of a crashed and a stopped host of the previous release."""
+    crashed, stopped = cluster.hosts
+    survivor = await cluster.add_host("survivor", ["--cache-size", "96M"])
+    for host in (crashed, stopped):
+        await create_written_disk(host, f"{host.name}-written")
+        await require_success(host, "PUT", f"disks/{host.name}-idle", {"size": DISK_SIZE})
+        await require_success(host, "POST", f"disks/{host.name}-idle/wake")
+    stopped.child.terminate()
+    await stopped.wait_for_exit(60)
+    await kill_holder(crashed, survivor, f"{crashed.name}-idle")
+    if has_trigger:
+        outcome, report = await cluster.run_cli(survivor, "finalize", timeout=API_TIMEOUT)
+        assert outcome == "ok", f"finalize: {report}"
+    listings = [await list_disks(survivor, f"disks?host={host.name}") for host in (crashed, stopped)]
+    results = [{disk["name"] for disk in disks} for disks in listings]
+    for host in (crashed, stopped):
+        host.starts_old_release = False
+        host.start()
+        await wait_for_http(host.port, "/healthz")
+        report = await require_success(host, "POST", f"hosts/{host.name}/drain?discard_unflushed=true")
+        results.append(set(report["slept_disks"]))
+    expected = [{f"{host.name}-written", f"{host.name}-idle"} for host in (crashed, stopped)] * 2
+    return results if results != expected else None
+
+
 CASES = {
     case.__name__: case
     for case in (
@@ -227,12 +253,13 @@ CASES = {
         wake_replaced_disk,
         kill_host_after_deletions,
         finalize_many_disks,
+        finalize_without_old_hosts,
     )
 }
 
 
 async def run_case(name: str, has_trigger: bool, output_directory: str) -> Any:
-    is_upgrade = CASES[name] is finalize_many_disks
+    is_upgrade = CASES[name] in (finalize_many_disks, finalize_without_old_hosts)
     flags = [] if is_upgrade else [f"--gc-interval={GC_INTERVAL}s", f"--delete-retention={RETENTION}s"]
     async with run_cluster(f"{output_directory}/{name}", 2, flags, is_upgrade) as cluster:
         return await CASES[name](cluster, has_trigger)
