@@ -29,6 +29,7 @@ HOST_WEIGHTS = {
     "server_partition": 4,
     "host_and_zone_lost": 6,
     "kill_with_one_copy_left": 8,
+    "kill_with_two_zones_lagging": 3,
     "kill_with_quorum_unprovable": 3,
     "zombie_with_restarted_server": 6,
     "restart_without_servers": 2,
@@ -146,15 +147,17 @@ class ServerFaultInjector(FaultInjector):
         self.record_fault(f"server_{variant}", None, start)
 
     async def lose_host_and_zone(self, kind: str, host: Host, generator: random.Random) -> None:
-        """With kill_with_one_copy_left, the last flushes reach two zones. One loses them, and the other is silent."""
+        """With kill_with_one_copy_left, the last batches reach two zones: one loses them, and the other is silent. With
+        kill_with_two_zones_lagging, they reach only the one that loses them."""
         (lost, silent, lagging), variant = self.choose_zones(generator), generator.choice(LOSS_VARIANTS)
         await self.prepare_loss(lost, variant, generator)
+        tasks = []
         if kind == "kill_with_one_copy_left":
             await self.delay_last_batches(lagging, host, generator)
             wait = asyncio.sleep(generator.uniform(4, 9))
             tasks = [self.cut_off_servers(silent, self.host_names, generator.choice(CUTTING_MODES), wait)]
-        else:
-            tasks = []
+        elif kind == "kill_with_two_zones_lagging":
+            await self.delay_last_batches(lagging + silent, host, generator)
         self.crash_host(host)
         self.request_evacuation(host, generator, 0.7)
         tasks += [self.kill_host("host_and_zone_lost", host, generator, generator.uniform(2, 8))]
