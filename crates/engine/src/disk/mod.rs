@@ -257,6 +257,7 @@ impl Disk {
             None if !self.memory.has_capacity() => Some("writes wait for uploads to free memory".to_owned()),
             Some(error) if durable_generation < state.layers.generation => Some(format!("flushes wait: {error}")),
             Some(error) if !state.log.has_valid_leases() => Some(format!("reads wait: {error}")),
+            Some(error) if state.is_quiesced => Some(format!("writes wait: {error}")),
             _ => health
                 .find_failure(|failure| failure.requester == reader)
                 .map(|failure| format!("reads wait: {failure}")),

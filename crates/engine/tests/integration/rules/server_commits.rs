@@ -250,6 +250,18 @@ async fn carries_guests_through_an_outage_of_a_minute_and_then_stalls() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reports_the_write_to_a_quiesced_disk_that_waits_for_the_bucket() {
+    let mut scenario = start_scenario().await;
+    scenario.write_and_flush([0]).await;
+    scenario.disk.record_disconnection();
+    sleep_seconds(3).await;
+    scenario.holder.cut_off_store();
+    assert!(timeout(Duration::from_secs(20), scenario.write_blocks([1])).await.is_err());
+    let stall_reason = scenario.disk.get_status().stall_reason;
+    assert!(stall_reason.as_ref().is_some_and(|reason| reason.starts_with("writes wait")), "{stall_reason:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn holder_that_is_cut_off_from_the_bucket_is_fenced_by_its_servers() {
     let mut scenario = start_scenario().await;
     scenario.holder.cut_off_store();
