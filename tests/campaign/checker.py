@@ -181,6 +181,15 @@ class Checker:
                 return True
         return False
 
+    def is_killed(self, session, time):
+        """Returns whether session's process was killed by time, so that a termination then is that of a later one."""
+        return any(
+            fault["kind"] in ("kill", "host_and_zone_lost")
+            and fault["host"] == session.host
+            and session.wake["end"] < fault["start"] < time
+            for fault in self.by_type["fault"]
+        )
+
     def count_durable_writes(self, session, time):
         """Returns the count of writes that a flush, sleep, drain or graceful exit made durable by time."""
         barriers = [event for event in self.by_type["sleep"] if event["disk"] == session.disk]
@@ -205,6 +214,7 @@ class Checker:
             and session.wake["end"] < event["start"]
             and event["end"] <= time
             and not self.may_be_taken_over(session, event["start"], event["start"])
+            and not self.is_killed(session, event["start"])
         ]
         return max([session.count_flushed_writes(time), *counts])
 
@@ -560,12 +570,7 @@ class Checker:
         ]
         for event in reconnections:
             session = self.sessions[event["session"]]
-            if any(
-                fault["kind"] in ("kill", "host_and_zone_lost")
-                and fault["host"] == session.host
-                and session.wake["end"] < fault["start"] < event["end"] - 0.5
-                for fault in self.by_type["fault"]
-            ):
+            if self.is_killed(session, event["end"] - 0.5):
                 self.add_violation("reconnected_after_crash", json.dumps(event))
 
     def check_refusals(self):
