@@ -65,6 +65,12 @@ pub struct FsckRequest {
     /// the data of their forks. Fails with `conflict` if a disk may need one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub release_pins: Vec<String>,
+    /// Writes the missing entries of the indexes that listings use, instead of reporting them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub repair_index: bool,
+    /// Only for requests between hosts: the range of names to check.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub part: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -86,6 +92,9 @@ pub struct FsckReport {
     pub problem_count: u64,
     /// The first of the problems.
     pub problems: Vec<String>,
+    /// Only in the last line of a response to a request with `part`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub findings: Option<String>,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, ToSchema)]

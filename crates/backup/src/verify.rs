@@ -93,7 +93,10 @@ async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> 
             return Err(EngineError::Damaged(format!("snapshot {replica}@{} is missing", location.snapshot)).into());
         }
     }
-    let (options, report) = (FsckOptions { name: Some(replica.clone()), is_data_verified: true }, Mutex::default());
+    let (options, report) = (
+        FsckOptions { name: Some(replica.clone()), is_data_verified: true, is_index_repaired: false },
+        Mutex::default(),
+    );
     allow_absent(worker.engine.check_disks(&options, &report).await)?;
     let FsckReport { problems, .. } = report.into_inner();
     problems.into_iter().next().map_or(Ok(()), |problem| Err(EngineError::Damaged(problem).into()))

@@ -160,6 +160,23 @@ impl Bucket {
         Ok(())
     }
 
+    /// Makes `objects` visible under one lock. No other request may write their keys meanwhile.
+    pub fn insert_objects(&self, objects: Vec<StagedObject>) -> io::Result<()> {
+        let mut entries =
+            Vec::from_iter(objects.into_iter().map(|staged| (staged.object.metadata.key.clone(), staged)));
+        entries.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
+        let mut index = self.index.write();
+        for (key, StagedObject { object, file }) in entries {
+            if let Some(file) = file {
+                file.persist(self.get_path(&key).expect("a bucket that stages files has a directory"))?;
+            }
+            self.stored_bytes.fetch_add(object.metadata.size, Ordering::Relaxed);
+            let replaced = index.insert(key, object);
+            self.stored_bytes.fetch_sub(replaced.map_or(0, |object| object.metadata.size), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     pub fn get_object(&self, key: &str) -> Result<(Arc<Metadata>, Content), S3Error> {
         let _guard = self.lock_key(key);
         let object = self.index.read().get(key).cloned().ok_or_else(|| S3Error::no_such_key(key))?;

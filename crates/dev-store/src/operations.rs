@@ -94,14 +94,11 @@ impl Store {
     /// Creates or replaces `objects`, which are pairs of a key and a body in hexadecimal.
     pub fn insert_objects(&self, name: &str, objects: Vec<(String, String)>) -> anyhow::Result<()> {
         let bucket = self.find_bucket(name)?;
-        for (key, body) in objects {
+        let stage_object = |(key, body): (String, String)| {
             let body = Bytes::from(hex::decode(body).with_context(|| format!("the body of {key} is not hexadecimal"))?);
-            let staged = bucket.stage_object(&key, compute_etag(&body), Vec::new(), body)?;
-            bucket
-                .commit_object(staged, None, false)
-                .map_err(|error| anyhow::anyhow!("cannot store {key}: {error:?}"))?;
-        }
-        Ok(())
+            anyhow::Ok(bucket.stage_object(&key, compute_etag(&body), Vec::new(), body)?)
+        };
+        Ok(bucket.insert_objects(objects.into_iter().map(stage_object).collect::<Result<_, _>>()?)?)
     }
 
     pub fn exchange_buckets(&self, name: &str, other_name: &str) -> anyhow::Result<()> {

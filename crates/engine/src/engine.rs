@@ -187,6 +187,7 @@ impl Engine {
             counters: counters.clone(),
             memory: memory.clone(),
             heads: heads.clone(),
+            index: index.clone(),
             descriptors: descriptors.clone(),
             slots: slots.clone(),
             packs: packs.clone(),
@@ -246,6 +247,7 @@ impl Engine {
         });
         let fsck = Fsck {
             deleter: collector.deleter.clone(),
+            index: index.clone(),
             gate: gate.clone(),
             environment: environment.clone(),
             memory: memory.clone(),
@@ -394,6 +396,11 @@ impl Engine {
     /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.
     pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
         self.fsck.check_disks(options, report).await
+    }
+
+    /// Has the steps of [`Self::check_disks`], which hosts can share.
+    pub fn fsck(&self) -> &Fsck {
+        &self.fsck
     }
 
     /// Moves the bucket to format 5, and keeps `report` up to date. Fails while a host of 0.4.0 runs.

@@ -25,7 +25,7 @@ pub use config::{EngineConfig, GcConfig, IndexConfig};
 pub use disk::{Disk, DiskDetails, DiskInfo, DiskStatus, ParentInfo};
 pub use engine::{Dependencies, Engine};
 pub use error::{EngineError, HolderInfo};
-pub use fsck::{FsckOptions, FsckReport};
+pub use fsck::{Fsck, FsckFindings, FsckOptions, FsckPart, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
     Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,

@@ -335,3 +335,17 @@ fn maps_each_rule_of_gc_queue_to_an_engine_test() {
         CompareClockId: "rules::gc_queue::retention_starts_again_on_a_replaced_clock",
     }
 }
+
+#[test]
+fn maps_each_rule_of_head_index_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        head_index;
+        IndexOnlyExistingHead: "rules::head_index::writes_no_entry_before_its_head",
+        IndexBeforeCommit: "rules::head_index::commits_no_disk_before_its_entry",
+        IndexBeforeDelete: "rules::head_index::deletes_no_disk_before_its_entry",
+        RemoveOnlyAfterDelete: "rules::head_index::keeps_the_entry_of_a_reservation_until_its_late_commit",
+        RemoveOnlyAfterFinalTombstone: "rules::head_index::keeps_the_entry_of_a_delete_until_its_late_swap",
+        MigrateBeforeUse: "rules::head_index::finalization_indexes_the_heads_of_a_release_that_wrote_no_entries",
+        ListLiveBeforeDeleted: "rules::head_index::fsck_finds_a_disk_that_is_created_and_deleted_meanwhile_without_reading_tombstones",
+    }
+}

@@ -59,7 +59,8 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         }
     }
     collect_to_fixed_point(engine, store).await?;
-    let leftovers = ["packs/", "pins/", "snapshots/"].map(|prefix| store.list_keys(prefix)).concat();
+    let leftovers =
+        ["deleted/", "live/", "packs/", "pins/", "snapshots/"].map(|prefix| store.list_keys(prefix)).concat();
     ensure!(leftovers.is_empty(), "garbage remains: {leftovers:?}");
     Ok(())
 }

@@ -11,6 +11,7 @@ mod fixed_point;
 mod fork_chain;
 mod guest;
 mod host;
+mod index_observer;
 mod layout;
 mod lifecycle;
 mod operations;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use wakedisk_format::{CommitHeader, DiskState, Head, LogDescriptor, LogState, Reservation, decode_object, keys};
 
 use crate::Random;
+use crate::index_observer::IndexObserver;
 use crate::oracle::Operation;
 use crate::recorder::Recorder;
 use crate::world::World;
@@ -56,10 +57,10 @@ impl KeyKind {
 }
 
 pub fn observe_store(world: &Arc<World>) {
-    let weak_world = Arc::downgrade(world);
+    let (weak_world, mut indexes) = (Arc::downgrade(world), IndexObserver::default());
     world.store.set_observer(move |key, old, new| {
         if let Some(world) = weak_world.upgrade()
-            && let Err(message) = check_change(&world, key, old, new)
+            && let Err(message) = check_change(&world, key, old, new).and(indexes.check_change(key, new))
         {
             world.recorder.record_failure(format!("object {key}: {message:#}"));
         }

@@ -60,7 +60,7 @@ struct Experiment {
 }
 
 fn sort_names(names: &mut [String]) {
-    names.sort_unstable_by(|left, right| left.bytes().chain([b'/']).cmp(right.bytes().chain([b'/'])));
+    names.sort_by_cached_key(|name| format!("{name}/"));
 }
 
 fn check_names(actual: impl IntoIterator<Item = String>, expected: &[String], subject: &str) -> Result<()> {

@@ -17,7 +17,6 @@ use wakedisk_format::{
 use wakedisk_store::Backend;
 
 use crate::fork::import_disk;
-use crate::setup::collect_concurrently;
 
 pub const BASE_DATA_SIZE: u64 = 64 << 10;
 pub const TENANT_COUNT: u32 = 100;
@@ -26,6 +25,8 @@ pub const GROUP_LABEL: &str = "group";
 const BASE_SIZE: u64 = 30 << 30;
 const SNAPSHOT_NAME: &str = "base";
 const BATCH_SIZE: u32 = 5000;
+/// A host runs at most 64.
+const CONCURRENT_IMPORT_COUNT: usize = 60;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 
 /// The names depend only on these counts, so that a later run can check a store that an earlier one has filled.
@@ -122,10 +123,13 @@ impl PopulationArgs {
             client.create_fork(&fork, &base, SNAPSHOT_NAME).await?;
             let key = keys::format_head_key(&parse_first_key(&fork));
             let bytes = store.get(&key, None).await?.bytes;
-            Ok((Head::decode(&key, &bytes)?, is_finalized_object(&bytes)))
+            anyhow::Ok((Head::decode(&key, &bytes)?, is_finalized_object(&bytes)))
         };
-        let (forks, versions): (_, Vec<bool>) =
-            collect_concurrently((0..self.base_count).map(create_template)).await?.into_iter().unzip();
+        let (forks, versions): (Vec<Head>, Vec<bool>) = stream::iter(0..self.base_count)
+            .map(create_template)
+            .buffered(CONCURRENT_IMPORT_COUNT)
+            .try_collect()
+            .await?;
         Ok(Templates { forks, is_finalized: versions[0] })
     }
 
@@ -134,19 +138,21 @@ impl PopulationArgs {
         let templates = Arc::new(self.create_templates(client, access).await?);
         let (bucket, prefix) =
             access.url.trim_start_matches("s3://").split_once('/').context("the store has no prefix")?;
-        let control = &ControlClient::new(&access.endpoint);
+        let control = ControlClient::new(&access.endpoint);
         let split_numbers =
             |count: u32| (0..count).step_by(BATCH_SIZE as usize).map(move |start| start..count.min(start + BATCH_SIZE));
         let batches = split_numbers(self.fork_count).map(|numbers| (numbers, true));
         let batches = batches.chain(split_numbers(self.purged_count).map(|numbers| (numbers, false)));
         let upload_batch = |(numbers, is_live): (Range<u32>, bool)| {
-            let (templates, prefix) = (templates.clone(), prefix.to_owned());
-            let build_objects = move || {
+            let (templates, control) = (templates.clone(), control.clone());
+            let (bucket, prefix) = (bucket.to_owned(), prefix.to_owned());
+            let upload = tokio::spawn(async move {
                 let build = if is_live { Templates::build_fork } else { Templates::build_purged_name };
                 let objects = numbers.flat_map(|number| build(&templates, number));
-                Vec::from_iter(objects.map(|(key, body)| (format!("{prefix}/{key}"), body)))
-            };
-            async move { control.insert_objects(bucket, &tokio::task::spawn_blocking(build_objects).await?).await }
+                let objects = Vec::from_iter(objects.map(|(key, body)| (format!("{prefix}/{key}"), body)));
+                control.insert_objects(&bucket, &objects).await
+            });
+            async { upload.await? }
         };
         stream::iter(batches).map(upload_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
     }

@@ -390,12 +390,17 @@ impl HeadStore {
         read_until_confirmed(read_version, Option::is_none).await.map(|(etag, _)| etag)
     }
 
-    /// Replaces the damaged version `etag` of the head at `key` by a final tombstone. Returns false if it has changed.
-    pub async fn replace_damaged_head(&self, requester: Requester, key: &DiskKey, etag: &ETag) -> bool {
+    /// Replaces the damaged version `etag` of the head at `key`, or else the lost head, by a final tombstone.
+    /// Returns false if it has changed.
+    pub async fn replace_damaged_head(&self, requester: Requester, key: &DiskKey, etag: Option<&ETag>) -> bool {
         let object_key = keys::format_head_key(key);
         let tombstone = protocol::soft_deletion::create_replacement_tombstone(self.environment.generate_random());
         self.index_writer.write_entry(requester, IndexKind::Deleted, key).await;
-        let outcome = self.store.swap(requester, &object_key, etag, self.encode_head(&object_key, &tombstone)).await;
+        let body = self.encode_head(&object_key, &tombstone);
+        let outcome = match etag {
+            Some(etag) => self.store.swap(requester, &object_key, etag, body).await,
+            None => self.store.create(requester, &object_key, vec![body]).await,
+        };
         matches!(outcome, WriteOutcome::Written(_))
     }
 

@@ -19,6 +19,8 @@ use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
 use crate::util::reread::read_until_confirmed;
 
+/// The seals of about 1,000 logs.
+const MAX_SWEPT_PAGE_COUNT: usize = 32;
 /// Holds the header of a commit object with about a thousand entries.
 const HEADER_READ_SIZE: u64 = 16 << 10;
 /// Bounds the whole commit objects that are in memory because their headers are damaged.
@@ -121,11 +123,13 @@ impl SlotStore {
         objects.iter().filter_map(parse_object).collect()
     }
 
-    /// Lists the logs that have a slot larger than a seal, or several slots in one lane that are not all seals.
-    pub async fn list_logs_with_commits(&self, class: Class) -> BTreeSet<LogId> {
+    /// Lists the logs that have a slot larger than a seal, or several slots in one lane that are not all seals. With
+    /// `start`, lists only `MAX_SWEPT_PAGE_COUNT` pages from that log on, and continues with the first log after the last.
+    pub async fn list_logs_with_commits(&self, class: Class, start: Option<LogId>) -> BTreeSet<LogId> {
         let seal_size = encode_object("", &CommitHeader::Seal).len() as u64;
-        let (mut log_ids, mut last_key, mut last_lane) = (BTreeSet::new(), None::<String>, None);
-        loop {
+        let (mut log_ids, mut last_key, mut last_lane) = (BTreeSet::new(), start.map(keys::format_log_prefix), None);
+        let mut end_key = None;
+        for _ in 0..start.map_or(usize::MAX, |_| MAX_SWEPT_PAGE_COUNT) {
             let page = self.store.list_page(class.into(), "logs/", last_key.as_deref(), MAX_KEYS_PER_REQUEST).await;
             for ListedObject { key, size, .. } in page.objects {
                 if let Some((lane, _)) = keys::parse_lane_and_slot(&key)
@@ -138,10 +142,13 @@ impl SlotStore {
                 }
                 last_key = Some(key);
             }
-            if !page.is_truncated {
-                return log_ids;
+            if !page.is_truncated && start.is_some() && end_key.is_none() {
+                (last_key, last_lane, end_key) = (None, None, start.map(keys::format_log_prefix));
+            } else if !page.is_truncated || end_key.is_some() && last_key >= end_key {
+                break;
             }
         }
+        log_ids
     }
 
     pub async fn delete_slots(&self, class: Class, log_id: LogId, slots: &[SlotId], preconditions: &[Precondition]) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, Head, Pin, PinId};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Pin, PinId};
 
 use super::{Checker, REQUESTER};
 use crate::bucket::{HeadStore, PinStore};
@@ -16,22 +16,47 @@ impl Checker<'_> {
         if head.successor.is_some() {
             return Ok(Inventory::new());
         }
-        let inherited = self.fsck.heads.find_inherited_disks(REQUESTER, head, None).await?;
+        let inherited = match self.has_intact_parent(head) {
+            true => Vec::new(),
+            false => self.fsck.heads.find_inherited_disks(REQUESTER, head, None).await?,
+        };
         let listings = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).map(|id| self.list_packs(id));
         Ok(futures::future::join_all(listings).await.into_iter().flatten().collect())
     }
 
     /// Checks that GC will keep the packs that `head` has from its ancestors. `disk_ids` are the disks of all its packs.
-    pub(super) async fn check_ancestors(&self, head: &Head, mut disk_ids: BTreeSet<DiskId>) -> Result<()> {
-        let (mut head, mut checked_ids) = (head.clone(), Vec::new());
+    pub(super) async fn check_ancestors(
+        &self,
+        key: &DiskKey,
+        head: &Head,
+        mut disk_ids: BTreeSet<DiskId>,
+    ) -> Result<()> {
+        if let Some(pin) = head.get_parent_pin().filter(|_| self.has_intact_parent(head))
+            && let Some((body, _)) = (PinStore { store: &self.fsck.store, requester: REQUESTER }).read_pin(pin).await?
+            && body.get_fork_key() == Some(key)
+        {
+            return Ok(());
+        }
+        let (parent, mut head, mut checked_ids, mut is_parent_live) =
+            (head.parent.clone(), head.clone(), Vec::new(), None);
         while self.intact_chains.lock().get(&head.id).is_none() {
             disk_ids.remove(&head.id);
             let Some(parent_head) = self.check_parent(&head, !disk_ids.is_empty()).await? else { break };
+            is_parent_live.get_or_insert(parent_head.state == DiskState::Live);
             checked_ids.push(parent_head.id);
             head = parent_head;
         }
         checked_ids.into_iter().for_each(|id| self.intact_chains.lock().insert(id, ()));
+        if let Some(parent) = parent.filter(|_| is_parent_live == Some(true)) {
+            self.intact_parents.lock().insert((parent.disk_id, parent.snapshot_id), ());
+        }
         Ok(())
+    }
+
+    fn has_intact_parent(&self, head: &Head) -> bool {
+        head.parent
+            .as_ref()
+            .is_some_and(|parent| self.intact_parents.lock().get(&(parent.disk_id, parent.snapshot_id)).is_some())
     }
 
     /// Checks that the head which `body` names makes GC keep `pin`. After an undelete, that head is a redirect.

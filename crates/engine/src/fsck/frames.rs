@@ -6,10 +6,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use wakedisk_format::{ChangeSet, Fragment, Location, Masks, PackId};
+use wakedisk_store::{Class, Requester};
 
-use super::{Checker, MAX_CONCURRENT_READS, REQUESTER};
+use super::{Checker, MAX_CONCURRENT_READS};
 use crate::error::{EngineError, Result};
 use crate::packs::reader::{coalesce_ranges, decode_live_blocks};
+
+const DATA_REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
 
 /// The memory of one frame in a [`FrameSet`], with the spare capacity of its hash table.
 pub(super) const FRAME_MEMORY_SIZE: u64 = 32;
@@ -84,7 +87,7 @@ impl Checker<'_> {
 
     async fn verify_range(&self, frames: Vec<(Location, Masks)>) -> (Option<(Location, DamagedRange)>, Option<PackId>) {
         let _read_permit = self.read_permits.acquire().await;
-        let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(REQUESTER, &frames).await;
+        let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(DATA_REQUESTER, &frames).await;
         let _decode_permit = self.decode_permits.acquire().await;
         let incomplete_pack = entries.iter().any(Result::is_err).then_some(frames[0].0.pack);
         (self.fsck.environment.run_blocking(move || verify_entries(&frames, &entries)).await, incomplete_pack)

@@ -4,14 +4,23 @@
 use std::collections::BTreeSet;
 use std::future::ready;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskId, DiskState, PackId, PackPosition, Pin, PinId, Successor, keys};
+use parking_lot::Mutex;
+use wakedisk_format::keys::IndexKind;
+use wakedisk_format::{DiskId, DiskKey, DiskState, PackId, PackPosition, Pin, PinId, Successor, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
+use super::parts::{CONCURRENT_PAGE_COUNT, hash_key};
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
-use crate::bucket::{HeadStore, ListedHead, PinStore, StoredHead, has_confirmed_packs};
-use crate::error::{EngineError, Result};
+use crate::bucket::{HeadStore, IndexPage, KeyRange, PinStore, StoredHead, has_confirmed_packs, scan_pages};
+use crate::error::Result;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
+
+const MAX_SERIALLY_LISTED_PIN_COUNT: usize = 20_000;
+const MAX_PACK_RANGE_COUNT: usize = 1024;
+/// Each reads a page of heads at once.
+const CONCURRENT_SEARCHED_PAGE_COUNT: usize = 8;
 
 impl Fsck {
     /// Returns the disk id and a problem for each missing head in the chains that start at `successors`. `checked_ids` are known to have
@@ -49,11 +58,29 @@ impl Fsck {
     }
 
     /// Returns the pins that GC keeps although they lead to no head of their owner, each with its body.
-    /// Skips the owners in `checked_ids`.
-    async fn list_dangling_pins(&self, checked_ids: &BTreeSet<DiskId>) -> Vec<(PinId, Pin)> {
-        let objects = self.store.list_all(REQUESTER, "pins/", None).await;
-        let mut pins = Vec::from_iter(objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)));
-        pins.retain(|pin| !checked_ids.contains(&pin.owner_id));
+    /// Skips the owners that satisfy `is_known`, of which there are about `known_count`.
+    async fn list_dangling_pins(
+        &self,
+        is_known: impl Fn(DiskId) -> bool + Sync,
+        known_count: usize,
+    ) -> Vec<(PinId, Pin)> {
+        let list_pins = async |prefix: String| {
+            let (mut pins, mut after) = (Vec::new(), None);
+            loop {
+                let mut page = self.store.list_page(REQUESTER, &prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await;
+                let listed = page.objects.iter().filter_map(|object| keys::parse_pin_key(&object.key));
+                pins.extend(listed.filter(|pin| !is_known(pin.owner_id)));
+                if !page.is_truncated {
+                    return pins;
+                }
+                after = page.objects.pop().map(|object| object.key).or(after);
+            }
+        };
+        let prefixes = match known_count > MAX_SERIALLY_LISTED_PIN_COUNT {
+            true => Vec::from_iter((0..=u8::MAX).map(|byte| format!("pins/{byte:02x}"))),
+            false => vec!["pins/".to_owned()],
+        };
+        let pins = stream::iter(prefixes).map(&list_pins).buffered(CONCURRENT_PAGE_COUNT).concat().await;
         // A host of release 0.4.0 may be about to create the head of a pending pin.
         let are_pending_pins_reported = self.gate.is_finalized().await.unwrap_or(true);
         let select_pin = |pin: PinId| async move {
@@ -71,17 +98,21 @@ impl Fsck {
         stream::iter(pins).map(select_pin).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns a problem for the packs and the pin of each disk that has no head. `checked_ids` are known to have one.
-    /// The pins of `lost_successor_ids` have been reported.
+    /// Returns a problem for the packs and the pin of each disk that has no head. The heads with `checked_ids` and
+    /// `key_hashes` have been read. The pins of `lost_successor_ids` have been reported.
     pub(super) async fn find_lost_heads(
         &self,
-        checked_ids: BTreeSet<DiskId>,
-        lost_successor_ids: BTreeSet<DiskId>,
+        checked_ids: &BTreeSet<DiskId>,
+        key_hashes: &BTreeSet<u64>,
+        lost_successor_ids: &BTreeSet<DiskId>,
     ) -> Vec<String> {
-        let pins = self.list_dangling_pins(&(&checked_ids | &lost_successor_ids)).await;
-        let bounds = Vec::from_iter([None].into_iter().chain(checked_ids.into_iter().map(Some)).chain([None]));
+        let is_known = |disk_id| checked_ids.contains(&disk_id) || lost_successor_ids.contains(&disk_id);
+        let pins = self.list_dangling_pins(is_known, checked_ids.len()).await;
+        let inner_bounds = checked_ids.iter().copied().step_by(1 + checked_ids.len() / MAX_PACK_RANGE_COUNT);
+        let bounds = Vec::from_iter([None].into_iter().chain(inner_bounds.map(Some)).chain([None]));
         let listings = stream::iter(1..bounds.len()).map(|index| self.list_disk_ids(bounds[index - 1], bounds[index]));
-        let mut unknown_ids: BTreeSet<DiskId> = listings.buffer_unordered(CONCURRENT_DISK_COUNT).concat().await;
+        let listings = listings.buffer_unordered(CONCURRENT_PAGE_COUNT).map(|disk_ids| &disk_ids - checked_ids);
+        let mut unknown_ids = self.skip_new_disks(listings.concat().await, key_hashes).await;
         unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));
         // An unreadable head may own the packs, and is a problem itself.
         let Ok(unknown_ids) = self.retain_ids_without_head(unknown_ids).await else { return Vec::new() };
@@ -106,31 +137,62 @@ impl Fsck {
         problems
     }
 
-    /// Returns those of `disk_ids` that no head has, except redirects. Fails if a head is unreadable.
-    pub(super) async fn retain_ids_without_head(&self, mut disk_ids: BTreeSet<DiskId>) -> Result<BTreeSet<DiskId>> {
-        // Such a disk is usually newer than the check. It can also be a final tombstone with a late upload.
-        for are_tombstones_read in [false, true] {
-            if disk_ids.is_empty() {
-                break;
-            }
-            let heads = self.heads.stream_heads(REQUESTER.class, || ready(()));
-            let heads = heads.filter(|listed| ready(are_tombstones_read || !listed.is_final_tombstone));
-            let read_head = |ListedHead { key, .. }| async move {
-                match self.heads.read_head(REQUESTER, &key).await? {
-                    // The packs belong to the head at its destination, which can be newer than the listing.
-                    Some(stored) if stored.head.state == DiskState::Moved => {
-                        let stored = self.heads.follow_destinations(REQUESTER, stored).await?;
-                        Ok::<_, EngineError>((stored.head.state != DiskState::Moved).then_some(stored))
-                    }
-                    stored => Ok(stored),
+    /// Removes from `disk_ids` the disks that were created during the check, which has read the heads with `key_hashes`.
+    async fn skip_new_disks(&self, disk_ids: BTreeSet<DiskId>, key_hashes: &BTreeSet<u64>) -> BTreeSet<DiskId> {
+        let disk_ids = Mutex::new(disk_ids);
+        // Rule `ListLiveBeforeDeleted`.
+        for kind in [IndexKind::Live, IndexKind::Deleted] {
+            let read_new_heads = async |range: KeyRange| {
+                if disk_ids.lock().is_empty() {
+                    return Ok(IndexPage::default());
                 }
+                let page = self.index.list_page(REQUESTER, kind, &range, MAX_KEYS_PER_REQUEST).await;
+                let new_keys = page.keys.iter().filter(|key| !key_hashes.contains(&hash_key(key)));
+                self.remove_ids_of_heads(new_keys.collect(), &disk_ids).await.map(|()| page)
             };
-            let mut results = heads.map(read_head).buffer_unordered(CONCURRENT_DISK_COUNT).boxed();
-            while let Some(result) = results.next().await {
-                result?.map(|stored| disk_ids.remove(&stored.head.id));
-            }
+            // The search of all heads decides what an unreadable one means.
+            drop(scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &read_new_heads).await);
         }
-        Ok(disk_ids)
+        let select_id = |disk_id| async move {
+            has_confirmed_packs(&self.store, REQUESTER, disk_id).await.unwrap_or(true).then_some(disk_id)
+        };
+        stream::iter(disk_ids.into_inner())
+            .map(select_id)
+            .buffered(CONCURRENT_DISK_COUNT)
+            .filter_map(ready)
+            .collect()
+            .await
+    }
+
+    /// Returns those of `disk_ids` that no head has, except redirects. Fails if a head is unreadable.
+    pub(super) async fn retain_ids_without_head(&self, disk_ids: BTreeSet<DiskId>) -> Result<BTreeSet<DiskId>> {
+        let disk_ids = Mutex::new(disk_ids);
+        // A final tombstone can have a late upload.
+        let read_heads = async |range: KeyRange| {
+            if disk_ids.lock().is_empty() {
+                return Ok(IndexPage::default());
+            }
+            let (heads, next_after) = self.heads.list_range(REQUESTER, &range).await;
+            let keys = Vec::from_iter(heads.into_iter().map(|listed| listed.key));
+            self.remove_ids_of_heads(keys.iter().collect(), &disk_ids).await.map(|()| IndexPage { keys, next_after })
+        };
+        scan_pages(KeyRange::default(), CONCURRENT_SEARCHED_PAGE_COUNT, &read_heads).await?;
+        Ok(disk_ids.into_inner())
+    }
+
+    async fn remove_ids_of_heads(&self, keys: Vec<&DiskKey>, disk_ids: &Mutex<BTreeSet<DiskId>>) -> Result<()> {
+        let remove_id = async |key: &DiskKey| {
+            let Some(mut stored) = self.heads.read_head(REQUESTER, key).await? else { return Ok(()) };
+            // The packs belong to the head at its destination, which can be newer than the listing.
+            if stored.head.state == DiskState::Moved {
+                stored = self.heads.follow_destinations(REQUESTER, stored).await?;
+            }
+            if stored.head.state != DiskState::Moved {
+                disk_ids.lock().remove(&stored.head.id);
+            }
+            Ok(())
+        };
+        try_join_all(keys.into_iter().map(&remove_id)).await.map(drop)
     }
 
     /// Returns the disks that have packs, between the exclusive bounds `start` and `end`.

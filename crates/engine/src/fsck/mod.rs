@@ -1,4 +1,4 @@
-//! Checks that everything a head references exists, and accounts for the stored bytes. A check changes nothing.
+//! Checks that everything a head references exists, and accounts for the stored bytes. A check changes nothing, unless it repairs the indexes.
 
 mod ancestors;
 mod frames;
@@ -6,6 +6,7 @@ mod incarnations;
 mod log_servers;
 mod logs;
 mod lost_heads;
+mod parts;
 mod pin_release;
 mod runs;
 
@@ -13,18 +14,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use wakedisk_format::{
     CheckpointTable, DiskId, DiskKey, DiskName, DiskState, Head, Location, LogId, ManifestRef, PackId, PackUsage,
-    RunRef, Snapshot, Successor, keys,
+    RunRef, Snapshot, SnapshotId, keys,
 };
 use wakedisk_store::{Class, Environment, Requester, Store};
 
-use self::incarnations::Incarnation;
+pub use self::parts::{FsckFindings, FsckPart};
 use self::runs::{RunCell, RunCheck};
-use crate::bucket::{Deleter, DescriptorStore, FormatGate, HeadStore, LogServers, LogStores, SnapshotQuery};
+use crate::bucket::{
+    AuditedKey, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores, SnapshotQuery,
+    StoredHead,
+};
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
 use crate::packs::index::{measure_sharing, stream_usage_changes};
@@ -33,8 +37,10 @@ use crate::packs::reader::decode_entry;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::memory::MemoryBudget;
 
-const CONCURRENT_DISK_COUNT: usize = 128;
-const CONCURRENT_LOG_COUNT: usize = 4;
+const CONCURRENT_DISK_COUNT: usize = 1024;
+/// A disk counts once more against `CONCURRENT_DISK_COUNT` for each so many extents, since its pack listing stays in memory.
+const EXTENTS_PER_PERMIT: u64 = 1 << 14;
+const MAX_PERMITS_PER_DISK: u32 = 8;
 const CONCURRENT_SNAPSHOT_COUNT: usize = 16;
 const MAX_CONCURRENT_READS: usize = 128;
 /// Leaves the other threads to guests' writes and flushes.
@@ -51,6 +57,8 @@ pub struct FsckOptions {
     pub name: Option<DiskName>,
     /// Reads all data and verifies its checksums. Metadata is always verified.
     pub is_data_verified: bool,
+    /// Writes the missing entries of the indexes instead of reporting them.
+    pub is_index_repaired: bool,
 }
 
 /// `live_bytes`, `snapshot_bytes` and `garbage_bytes` add up to `stored_bytes`.
@@ -75,7 +83,8 @@ pub struct FsckReport {
 }
 
 impl FsckReport {
-    fn add_report(&mut self, other: Self) {
+    /// Adds the figures of other disks.
+    pub fn add_report(&mut self, other: Self) {
         self.disk_count += other.disk_count;
         self.snapshot_count += other.snapshot_count;
         self.pack_count += other.pack_count;
@@ -85,7 +94,7 @@ impl FsckReport {
         self.garbage_bytes += other.garbage_bytes;
         self.unreferenced_pack_count += other.unreferenced_pack_count;
         self.shared_bytes += other.shared_bytes;
-        self.problem_count += other.problems.len() as u64;
+        self.problem_count += other.problem_count.max(other.problems.len() as u64);
         self.problems.extend(other.problems.into_iter().take(MAX_REPORTED_PROBLEM_COUNT - self.problems.len()));
     }
 }
@@ -95,6 +104,8 @@ struct Checker<'a> {
     /// Has its own cache, so that it reads each page of snapshots from the store.
     heads: Arc<HeadStore>,
     is_data_verified: bool,
+    is_index_repaired: bool,
+    disk_permits: Semaphore,
     read_permits: Semaphore,
     decode_permits: Semaphore,
     /// Runs that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
@@ -104,22 +115,27 @@ struct Checker<'a> {
     ancestor_inventories: BoundedMap<DiskId, Arc<Inventory>>,
     /// The ancestors whose pins, and those of all older ones, have been checked.
     intact_chains: BoundedMap<DiskId, ()>,
-    checked_ids: Mutex<BTreeSet<DiskId>>,
-    /// The successors that the checked tombstones name.
-    successors: Mutex<Vec<Successor>>,
-    /// The disks whose heads name each log.
-    held_disks: Mutex<BTreeMap<LogId, BTreeSet<DiskKey>>>,
-    /// The checkpoint table of each of those logs.
+    /// The snapshots of live disks that a fork's check has found, together with the pins of their ancestors.
+    intact_parents: BoundedMap<(DiskId, SnapshotId), ()>,
+    findings: Mutex<FsckFindings>,
+    /// The checkpoint table of each log that a head names.
     tables: Mutex<BTreeMap<LogId, Arc<OnceCell<Result<CheckpointTable>>>>>,
 }
 
-const REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
+const REQUESTER: Requester = Requester { class: Class::Scan, owner: 2 };
 
 /// The listing of the packs that count for a disk.
 type PackListing<'a> = Shared<BoxFuture<'a, Result<Arc<Inventory>>>>;
 
 fn iter_manifests(head: &Head) -> impl Iterator<Item = &ManifestRef> {
     head.snapshots.iter().flat_map(Snapshot::iter_manifests).chain([&head.manifest])
+}
+
+fn count_permits(head: &Head) -> u32 {
+    let runs = iter_manifests(head).flat_map(|manifest| &manifest.runs);
+    let extent_count = runs.map(|run| run.extent_count).fold(0, u64::saturating_add);
+    let count = u32::try_from(1 + extent_count / EXTENTS_PER_PERMIT).ok().filter(|_| head.paged_snapshots.is_none());
+    count.map_or(MAX_PERMITS_PER_DISK, |count| count.min(MAX_PERMITS_PER_DISK))
 }
 
 fn add_maximum_usage(maximum: &mut PackUsage, usage: PackUsage) {
@@ -141,28 +157,58 @@ fn check_manifest(
 }
 
 impl Checker<'_> {
-    async fn check_disk(&self, Incarnation { key, successor }: &Incarnation) -> FsckReport {
-        let mut report = self
-            .check_stable_head(key)
+    async fn check_disk(&self, row: &AuditedKey) -> FsckReport {
+        let AuditedKey { key, next_key, .. } = row;
+        let check_head = async {
+            let stored = match self.fsck.heads.read_head(REQUESTER, key).await? {
+                Some(stored) => stored,
+                None if row.is_unfinished => self.fsck.heads.read_existing_head(REQUESTER, key).await?,
+                None => {
+                    if self.fsck.index.is_complete() {
+                        self.findings.lock().add_absent_head(row);
+                    }
+                    return Ok(FsckReport::default());
+                }
+            };
+            self.findings.lock().add_head(&stored);
+            let _permits = self.disk_permits.acquire_many(count_permits(&stored.head)).await;
+            let (report, index_problem) =
+                futures::join!(self.check_stable_head(stored.clone()), self.check_entries(row, &stored));
+            report.map(|report| FsckReport {
+                problems: report.problems.into_iter().chain(index_problem).collect(),
+                ..report
+            })
+        };
+        let mut report = check_head
             .await
             .unwrap_or_else(|error| FsckReport { problems: vec![error.to_string()], ..FsckReport::default() });
-        if let Some(successor) = successor.as_ref().filter(|_| report.disk_count > 0) {
-            let (key, successor) = (HeadStore::format_key(key), HeadStore::format_key(successor));
-            report.problems.push(format!("{key} is live, but the name has the newer incarnation {successor}"));
+        // `next_key` was listed before the head was read. Commands reach only a name's newest incarnation.
+        if let Some(next_key) = next_key.as_ref().filter(|_| report.disk_count > 0) {
+            let (key, next_key) = (HeadStore::format_key(key), HeadStore::format_key(next_key));
+            report.problems.push(format!("{key} is live, but the name has the newer incarnation {next_key}"));
         }
         report.problems.iter_mut().for_each(|problem| *problem = format!("disk {}: {problem}", key.name));
         report
     }
 
+    /// Returns a problem if an index lacks the current head `stored`.
+    async fn check_entries(&self, row: &AuditedKey, stored: &StoredHead) -> Option<String> {
+        let Fsck { index, heads, descriptors, .. } = self.fsck;
+        if !index.is_complete() {
+            return None;
+        } else if self.is_index_repaired {
+            index.rebuild_entries(REQUESTER, row, Some(stored)).await;
+            return None;
+        }
+        let prefix = index.find_missing_entry(REQUESTER, row, stored, descriptors).await?;
+        (heads.read_head(REQUESTER, &row.key).await.ok()?? == *stored)
+            .then(|| format!("the index {prefix} lacks it, so listings omit it; run `wakedisk fsck --repair-index`"))
+    }
+
     /// A problem counts only if the head that showed it is still current, or a newer head shows it too.
     /// The check is repeated for as long as GC deletes index pages before they are read.
-    async fn check_stable_head(&self, key: &DiskKey) -> Result<FsckReport> {
-        let mut stored = self.fsck.heads.read_existing_head(REQUESTER, key).await?;
-        self.checked_ids.lock().extend((stored.head.state != DiskState::Moved).then_some(stored.head.id));
-        self.successors.lock().extend(stored.head.successor.clone());
-        if let Some(holder) = &stored.head.holder {
-            self.held_disks.lock().entry(holder.log_id).or_default().insert(key.clone());
-        }
+    async fn check_stable_head(&self, mut stored: StoredHead) -> Result<FsckReport> {
+        let key = &stored.key.clone();
         let mut previous_problems = Vec::new();
         loop {
             // The other head of an undelete may have replaced what this one references.
@@ -170,7 +216,7 @@ impl Checker<'_> {
                 return Ok(FsckReport::default());
             }
             stored = self.heads.load_snapshots(REQUESTER, stored, &SnapshotQuery::All).await?;
-            let (mut report, mut incomplete_packs) = self.check_head(&self.advance_head(&stored.head).await).await;
+            let (mut report, mut incomplete_packs) = self.check_head(key, &self.advance_head(&stored.head).await).await;
             // Everything but `incomplete_packs` has been verified, so a repetition would only read it again.
             let is_conclusive =
                 report.problems.is_empty() && self.retain_referenced_packs(key, &mut incomplete_packs).await.is_ok();
@@ -219,7 +265,7 @@ impl Checker<'_> {
     }
 
     /// Also returns the referenced packs that are missing or truncated.
-    async fn check_head(&self, head: &Head) -> (FsckReport, BTreeSet<PackId>) {
+    async fn check_head(&self, key: &DiskKey, head: &Head) -> (FsckReport, BTreeSet<PackId>) {
         let mut report = FsckReport {
             disk_count: u64::from(head.state == DiskState::Live),
             snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
@@ -257,7 +303,7 @@ impl Checker<'_> {
             }
         }
         let disk_ids = all.keys().map(|pack| pack.disk_id).collect();
-        report.problems.extend(self.check_ancestors(head, disk_ids).await.err().map(|error| error.to_string()));
+        report.problems.extend(self.check_ancestors(key, head, disk_ids).await.err().map(|error| error.to_string()));
 
         // The figures are an estimate if GC has deleted a page of this version since it was checked.
         if head.restore_nonce != 0 && !head.snapshots.is_empty() {
@@ -340,60 +386,38 @@ impl Checker<'_> {
     }
 }
 
-pub(crate) struct Fsck {
-    pub environment: Arc<dyn Environment>,
-    pub memory: Arc<MemoryBudget>,
-    pub store: Arc<Store>,
-    pub deleter: Arc<Deleter>,
-    pub gate: Arc<FormatGate>,
-    pub heads: Arc<HeadStore>,
-    pub descriptors: Arc<DescriptorStore>,
-    pub log_stores: Arc<LogStores>,
-    pub log_servers: Arc<LogServers>,
-    pub packs: Arc<PackStore>,
+/// Checks a bucket, alone or as one of several hosts.
+pub struct Fsck {
+    pub(crate) environment: Arc<dyn Environment>,
+    pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) store: Arc<Store>,
+    pub(crate) deleter: Arc<Deleter>,
+    pub(crate) gate: Arc<FormatGate>,
+    pub(crate) heads: Arc<HeadStore>,
+    pub(crate) index: Arc<HeadIndex>,
+    pub(crate) descriptors: Arc<DescriptorStore>,
+    pub(crate) log_stores: Arc<LogStores>,
+    pub(crate) log_servers: Arc<LogServers>,
+    pub(crate) packs: Arc<PackStore>,
 }
 
-impl Fsck {
-    /// See [`crate::Engine::check_disks`].
-    pub async fn check_disks(&self, options: &FsckOptions, report: &Mutex<FsckReport>) -> Result<()> {
-        let disks = match &options.name {
-            Some(name) => futures::stream::iter(self.list_live_incarnations(name).await?).boxed(),
-            None => self.stream_incarnations().boxed(),
-        };
-        let checker = &Checker {
-            fsck: self,
-            heads: self.heads.clone_without_cache(),
+impl<'a> Checker<'a> {
+    fn new(fsck: &'a Fsck, options: &FsckOptions) -> Self {
+        Self {
+            fsck,
+            heads: fsck.heads.clone_without_cache(),
             is_data_verified: options.is_data_verified,
+            is_index_repaired: options.is_index_repaired,
+            disk_permits: Semaphore::new(CONCURRENT_DISK_COUNT),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             decode_permits: Semaphore::new(MAX_CONCURRENT_DECODES),
             run_cells: create_bounded_map(MAX_REMEMBERED_RUN_COUNT),
             intact_pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),
             intact_chains: create_bounded_map(MAX_REMEMBERED_CHAIN_COUNT),
-            checked_ids: Mutex::default(),
-            successors: Mutex::default(),
-            held_disks: Mutex::default(),
+            intact_parents: create_bounded_map(MAX_REMEMBERED_CHAIN_COUNT),
+            findings: Mutex::default(),
             tables: Mutex::default(),
-        };
-        let check_disk = |disk| async move {
-            let disk_report = checker.check_disk(&disk).await;
-            report.lock().add_report(disk_report);
-        };
-        disks.for_each_concurrent(CONCURRENT_DISK_COUNT, check_disk).await;
-        let check_log = |(log_id, disks)| async move {
-            let problems = logs::check_log(self, log_id, &disks, options.is_data_verified).await;
-            report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
-        };
-        let held_disks = std::mem::take(&mut *checker.held_disks.lock());
-        futures::stream::iter(held_disks).for_each_concurrent(CONCURRENT_LOG_COUNT, check_log).await;
-        if options.name.is_none() {
-            let checked_ids = std::mem::take(&mut *checker.checked_ids.lock());
-            let successors = std::mem::take(&mut *checker.successors.lock());
-            let (lost_successor_ids, mut problems): (_, Vec<_>) =
-                self.find_lost_successors(successors, &checked_ids).await.into_iter().unzip();
-            problems.extend(self.find_lost_heads(checked_ids, lost_successor_ids).await);
-            report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
         }
-        Ok(())
     }
 }

@@ -43,7 +43,7 @@ fn find_damaged_fork<'a>(
 }
 
 impl DiskManager {
-    /// Irreversibly deletes each incarnation of `name` whose head is damaged, and no other. Its packs and its pin stay
+    /// Irreversibly deletes each incarnation of `name` whose head is damaged or lost, and no other. Its packs and its pin stay
     /// stored. Reads every head and every pin in the bucket.
     pub async fn purge_damaged_heads(&self, name: &DiskName) -> Result<()> {
         self.run_exclusively(name, async |manager, name| DamagedHeadPurge(&manager).replace_heads(&name).await).await
@@ -56,8 +56,9 @@ impl DamagedHeadPurge<'_> {
     async fn replace_heads(&self, name: &DiskName) -> Result<()> {
         let (manager, requester, mut versions) = (self.0, Class::Control.into(), Vec::new());
         for key in manager.heads.list_incarnations(requester, name).await? {
-            versions.extend(manager.heads.find_damaged_version(requester, &key).await.map(|etag| (key, etag)));
+            versions.extend(manager.heads.find_damaged_version(requester, &key).await.map(|etag| (key, Some(etag))));
         }
+        versions.extend(manager.index.list_lost_heads(requester, name).await.into_iter().map(|key| (key, None)));
         check_request_scope(&*manager.environment)?;
         if versions.is_empty() {
             return Err(EngineError::NotFound(format!("no head of disk {name} is damaged")));
@@ -65,10 +66,11 @@ impl DamagedHeadPurge<'_> {
         self.check_dependents(name, &versions.iter().map(|(key, _)| key.clone()).collect()).await?;
         for (key, etag) in versions {
             let object_key = HeadStore::format_key(&key);
-            if !manager.heads.replace_damaged_head(requester, &key, &etag).await {
+            if !manager.heads.replace_damaged_head(requester, &key, etag.as_ref()).await {
                 return Err(EngineError::Conflict(format!("object {object_key} has changed during the purge")));
             }
             tracing::warn!(key = object_key, "replaced a damaged head by a tombstone");
+            manager.collector.request_collection(&key);
             if let Some(disk) = manager.get_open_disk(name).filter(|disk| *disk.key() == key) {
                 disk.close_after_purge().await;
             }

@@ -40,7 +40,7 @@ impl DiskManager {
     /// Deletes what recovered logs have left behind. Returns how many keep their records in log stores until their
     /// retention has passed.
     pub async fn sweep_logs(&self) -> u64 {
-        self.recoverer.sweep_logs().await.len() as u64
+        self.recoverer.sweep_logs(None).await.len() as u64
     }
 
     /// Returns the takeovers that began within `max_age`, oldest first, except those of superseded logs.

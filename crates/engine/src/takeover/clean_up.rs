@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
+use wakedisk_format::{LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -40,7 +40,7 @@ impl Recoverer {
     /// Cleans up the log that this host has just retired, without pacing.
     pub async fn clean_up_own_log(&self, log_id: LogId, descriptor: &LogDescriptor) {
         let LogState::Recovered(outcome) = &descriptor.state else { return };
-        if outcome.damaged_disks.is_empty() {
+        if outcome.damaged_disks.is_empty() && !descriptor.is_abandoned {
             futures::join!(
                 self.delete_listed_streams(log_id, descriptor),
                 self.clean_up_main_bucket(Class::Control, log_id, outcome)
@@ -52,7 +52,7 @@ impl Recoverer {
     async fn clean_up_log(self: &Arc<Self>, log_id: LogId) -> Result<()> {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
-        if self.has_held_disk(log_id, &outcome.damaged_disks).await {
+        if self.is_log_needed(log_id, &descriptor).await {
             self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
@@ -95,9 +95,7 @@ impl Recoverer {
     async fn end_retention(&self, log_id: LogId) -> Result<()> {
         // A bucket that was restored key by key can have the markers of a log that it still needs.
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
-        if let LogState::Recovered(outcome) = &descriptor.state
-            && !self.has_held_disk(log_id, &outcome.damaged_disks).await
-        {
+        if !self.is_log_needed(log_id, &descriptor).await {
             self.delete_listed_streams(log_id, &descriptor).await;
             self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
         }
@@ -105,16 +103,18 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns whether one of the heads at `keys` names the log or is unreadable. No head starts to name a `Recovered` log
-    /// again, so for its damaged disks one read of each decides this.
-    pub(super) async fn has_held_disk(&self, log_id: LogId, keys: &[DiskKey]) -> bool {
-        for key in keys {
+    /// Returns false only if the log is `Recovered`, and no head that may have a record in it names it or is unreadable. No
+    /// such head starts to name the log again, so one read of each decides this.
+    pub(super) async fn is_log_needed(&self, log_id: LogId, descriptor: &LogDescriptor) -> bool {
+        let LogState::Recovered(outcome) = &descriptor.state else { return true };
+        for key in &outcome.damaged_disks {
             let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
             if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {
                 return true;
             }
         }
-        false
+        // The damaged disks of an abandoned log come from an index, in which absence justifies no deletion.
+        descriptor.is_abandoned && self.scan_held_disks(Class::Scan, log_id).await.map_or(true, |keys| !keys.is_empty())
     }
 
     /// Skips `clean_up` if another with the same `key` is running.

@@ -16,6 +16,7 @@ use super::replay::wait_for_boot_time;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{SlotId, StoredDescriptor};
 use crate::error::{EngineError, Result};
+use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::{is_held_by, recover_disk};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -35,7 +36,11 @@ pub(super) async fn abandon_disks(
     takeover.set_phase(Phase::WaitingForLease);
     wait_for_boot_time(recoverer, lease_end).await;
     takeover.set_phase(Phase::ListingDisks);
-    Ok(RecoveryOutcome { seals, damaged_disks: recoverer.find_held_disks(log_id).await?, released_epochs: Vec::new() })
+    Ok(RecoveryOutcome {
+        seals,
+        damaged_disks: recoverer.find_held_disks(log_id, descriptor).await?,
+        released_epochs: Vec::new(),
+    })
 }
 
 /// Replays a `Recovered` log again. It was kept whole, and its damaged objects may have been restored since. Does not
@@ -111,7 +116,7 @@ impl Recoverer {
     /// Lists the damaged disks of `descriptor` whose heads still name `log_id`, or are unreadable.
     pub async fn list_held_disks(&self, log_id: LogId, descriptor: &LogDescriptor) -> Vec<DiskName> {
         let LogState::Recovered(outcome) = &descriptor.state else { return Vec::new() };
-        let keys = self.select_held_disks(log_id, outcome.damaged_disks.clone()).await;
+        let keys = self.select_held_disks(Class::Control, log_id, outcome.damaged_disks.clone()).await;
         keys.into_iter().map(|key| key.name).collect()
     }
 
@@ -131,15 +136,41 @@ impl Recoverer {
         slot
     }
 
-    /// Reads every head, and returns those that name `log_id` or are unreadable. The log is sealed, so a head that names
-    /// it only later has no record in it.
-    async fn find_held_disks(&self, log_id: LogId) -> Result<Vec<DiskKey>> {
-        Ok(self.select_held_disks(log_id, self.heads.list_confirmed_heads(Class::Control.into()).await?).await)
+    /// Returns the heads that name `log_id`, or may and are unreadable. The log is sealed, so a head that names it only
+    /// later has no record in it.
+    async fn find_held_disks(&self, log_id: LogId, descriptor: &LogDescriptor) -> Result<Vec<DiskKey>> {
+        if !self.index.is_complete() || is_replacement_descriptor(descriptor) {
+            return self.scan_held_disks(Class::Control, log_id).await;
+        }
+        let (requester, mut names, mut after) = (Class::Control.into(), BTreeSet::new(), None);
+        loop {
+            let (entries, is_truncated) =
+                self.index.list_holder_page(requester, Some(&descriptor.host_name), after.as_ref()).await;
+            after = entries.last().cloned();
+            names.extend(entries.into_iter().filter(|entry| entry.log_id == log_id).map(|entry| entry.disk_name));
+            if !is_truncated {
+                break;
+            }
+        }
+        let incarnations = try_join_all(names.iter().map(|name| self.heads.list_incarnations(requester, name))).await?;
+        Ok(self
+            .select_held_disks(Class::Control, log_id, incarnations.into_iter().filter_map(|mut keys| keys.pop()))
+            .await)
     }
 
-    async fn select_held_disks(&self, log_id: LogId, keys: impl IntoIterator<Item = DiskKey>) -> Vec<DiskKey> {
+    /// Like [`Self::find_held_disks`], but reads every head.
+    pub(super) async fn scan_held_disks(&self, class: Class, log_id: LogId) -> Result<Vec<DiskKey>> {
+        Ok(self.select_held_disks(class, log_id, self.heads.list_confirmed_heads(class.into()).await?).await)
+    }
+
+    async fn select_held_disks(
+        &self,
+        class: Class,
+        log_id: LogId,
+        keys: impl IntoIterator<Item = DiskKey>,
+    ) -> Vec<DiskKey> {
         let select_disk = |key| async move {
-            let stored = self.heads.read_existing_head(Class::Control.into(), &key).await;
+            let stored = self.heads.read_existing_head(class.into(), &key).await;
             stored.map_or(true, |stored| is_held_by(&stored.head, log_id)).then_some(key)
         };
         stream::iter(keys).map(select_disk).buffered(CONCURRENT_HEAD_READS).filter_map(ready).collect().await

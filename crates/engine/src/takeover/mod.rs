@@ -47,7 +47,9 @@ pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKE
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
 pub(crate) use self::watcher::run_watcher;
-use crate::bucket::{DescriptorStore, FormatGate, HeadStore, LogServers, LogStores, SlotStore, StoredDescriptor};
+use crate::bucket::{
+    DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores, SlotStore, StoredDescriptor,
+};
 use crate::config::EngineConfig;
 use crate::log::{LogCleaner, OwnLogs};
 use crate::metrics::Counters;
@@ -122,6 +124,7 @@ pub(crate) struct Recoverer {
     pub memory: Arc<MemoryBudget>,
     pub gate: Arc<FormatGate>,
     pub heads: Arc<HeadStore>,
+    pub index: Arc<HeadIndex>,
     pub descriptors: Arc<DescriptorStore>,
     pub slots: Arc<SlotStore>,
     pub log_stores: Arc<LogStores>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
-use wakedisk_format::{LogId, LogState};
+use wakedisk_format::LogId;
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -26,15 +26,17 @@ pub(super) async fn run_sweeps(recoverer: Arc<Recoverer>) {
     }
     loop {
         sleep(recoverer.config.gc.audit_interval).await;
-        recoverer.sweep_logs().await;
+        // Seals are never deleted, so each sweep takes a bounded sample of the logs.
+        recoverer.sweep_logs(Some(recoverer.environment.generate_id())).await;
     }
 }
 
 impl Recoverer {
     /// Cleans up each `Recovered` log that has more than its seals in the main bucket or a log store known to this host.
-    /// Returns those that keep records in the log stores until their retention has passed.
-    pub async fn sweep_logs(self: &Arc<Self>) -> Vec<LogId> {
-        let ((main_logs, zonal_logs), _) = futures::join!(self.list_logs_with_commits(), self.sweep_streams());
+    /// Returns those that keep records in the log stores until their retention has passed. With `start`, examines a
+    /// bounded number of the main bucket's logs.
+    pub async fn sweep_logs(self: &Arc<Self>, start: Option<LogId>) -> Vec<LogId> {
+        let ((main_logs, zonal_logs), _) = futures::join!(self.list_logs_with_commits(start), self.sweep_streams());
         let (mut cleaned_logs, mut retained_logs) = (BTreeSet::new(), Vec::new());
         let log_ids = Vec::from_iter(main_logs.union(&zonal_logs).copied());
         let read_descriptor = |log_id| self.descriptors.read_descriptor(Class::Gc, log_id);
@@ -42,8 +44,7 @@ impl Recoverer {
             stream::iter(log_ids).map(read_descriptor).buffered(CONCURRENT_LOG_COUNT).collect().await;
         // A log store also has the logs of other copies of the main bucket.
         for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
-            let LogState::Recovered(outcome) = descriptor.state else { continue };
-            if self.has_held_disk(log_id, &outcome.damaged_disks).await {
+            if self.is_log_needed(log_id, &descriptor).await {
                 continue;
             }
             self.start_clean_up(log_id);
@@ -59,7 +60,7 @@ impl Recoverer {
         let wait_for_clean_ups = async {
             while !cleaned_logs.is_empty() {
                 sleep(POLL_DELAY).await;
-                let (main_logs, zonal_logs) = self.list_logs_with_commits().await;
+                let (main_logs, zonal_logs) = self.list_logs_with_commits(start).await;
                 cleaned_logs.retain(|log_id| main_logs.contains(log_id) || zonal_logs.contains(log_id));
             }
         };
@@ -68,13 +69,13 @@ impl Recoverer {
     }
 
     /// Returns those of the main bucket, and those of the log stores.
-    async fn list_logs_with_commits(&self) -> (BTreeSet<LogId>, BTreeSet<LogId>) {
+    async fn list_logs_with_commits(&self, start: Option<LogId>) -> (BTreeSet<LogId>, BTreeSet<LogId>) {
         let log_stores = Vec::from_iter(self.log_stores.connected.lock().values().cloned());
         let list_log_store = |log_store: Arc<LogStore>| async move {
-            timeout(STEP_TIMEOUT, log_store.slots.list_logs_with_commits(Class::Gc)).await.unwrap_or_default()
+            timeout(STEP_TIMEOUT, log_store.slots.list_logs_with_commits(Class::Gc, None)).await.unwrap_or_default()
         };
         let zonal_logs = join_all(log_stores.into_iter().map(list_log_store));
-        let (main_logs, zonal_logs) = futures::join!(self.slots.list_logs_with_commits(Class::Gc), zonal_logs);
+        let (main_logs, zonal_logs) = futures::join!(self.slots.list_logs_with_commits(Class::Gc, start), zonal_logs);
         (main_logs, zonal_logs.into_iter().flatten().collect())
     }
 }

@@ -174,7 +174,8 @@ async fn corrupted_listing_of_heads_keeps_the_flushes_in_an_abandoned_log() {
     let replacements = [(0, "w"), (9, "w")].map(Some).into_iter();
     let repeated = replacements.flat_map(|corruption| [0..1, 0..4, 0..usize::MAX].map(|range| (range, corruption)));
     for (indices, corruption) in repeated.chain([(0..1, None), (1..2, None), (0..4, SIZE_CORRUPTION)]) {
-        let (cluster, mut image) = (Cluster::default(), Image::default());
+        // A finalized bucket has an index of the log's disks.
+        let (cluster, mut image) = (crate::rules::script::create_unfinalized_cluster(), Image::default());
         let holder = cluster.start_configured_host(|config| config.log_stores = Zones::list_addresses()).await;
         let (_purged, disk) = (holder.create_awake_disk("first").await, holder.create_awake_disk("second").await);
         sleep_seconds(5).await;
@@ -240,4 +241,16 @@ async fn corrupted_listing_of_a_lane_causes_no_problem_in_fsck() {
     let log_id = read_head(&cluster, "disk").holder.unwrap().log_id;
     let checker = start_corrupted_host(&cluster, keys::format_log_prefix(log_id), 0..usize::MAX, Some((1, "1"))).await;
     assert_eq!(checker.check_disks().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupted_entry_of_an_index_hides_no_disk() {
+    // Those of the checksum, of the incarnation and of the name.
+    for distance in [0, 9, 18] {
+        let cluster = Cluster::default();
+        cluster.start_host().await.create_filled_disk("disk", 1).await;
+        let host = start_corrupted_host(&cluster, "live/".to_owned(), 0..3, Some((distance, "1"))).await;
+        let page = host.engine.catalog.list_disks(None, 10).await.unwrap();
+        assert_eq!((page.disks.len(), page.damaged_names.len()), (1, 0), "distance={distance}");
+    }
 }

@@ -610,6 +610,8 @@ async fn data_of_a_lost_successor_is_collected_once_its_pin_is_deleted() {
     host.run_collection(Default::default()).await;
     cluster.assert_no_data();
     host.collect_garbage().await;
+    assert_eq!(host.check_disks().await.problems.len(), 1);
+    host.engine.purge_damaged_heads(&parse_name("fork")).await.unwrap();
     assert_eq!(host.check_disks().await.problems, [""; 0]);
 }
 

@@ -279,7 +279,10 @@ impl Host {
 
     pub async fn check_disks(&self) -> FsckReport {
         let report = Mutex::default();
-        self.engine.check_disks(&FsckOptions { name: None, is_data_verified: true }, &report).await.unwrap();
+        self.engine
+            .check_disks(&FsckOptions { name: None, is_data_verified: true, is_index_repaired: false }, &report)
+            .await
+            .unwrap();
         report.into_inner()
     }
 

@@ -56,7 +56,10 @@ async fn names_the_missing_pin_of_an_ancestor() {
         cluster.store.set_object(&key, None);
         for name in [None, Some(parse_name("leaf"))] {
             let report = Mutex::default();
-            host.engine.check_disks(&FsckOptions { name, is_data_verified: false }, &report).await.unwrap();
+            host.engine
+                .check_disks(&FsckOptions { name, is_data_verified: false, is_index_repaired: false }, &report)
+                .await
+                .unwrap();
             let problems = report.into_inner().problems;
             assert!(
                 problems.iter().any(|problem| problem.contains(&key)),
@@ -169,6 +172,7 @@ async fn names_the_packs_of_a_disk_whose_head_is_lost() {
         let problems = host.check_disks().await.problems;
         let mut expected_keys = if name == "fork" { cluster.store.list_keys("pins/") } else { Vec::new() };
         expected_keys.push(prefix);
+        expected_keys.extend((name != "fork").then(|| key.clone()));
         assert_eq!(problems.len(), expected_keys.len(), "name={name} problems={problems:?}");
         assert!(
             problems.iter().zip(&expected_keys).all(|(problem, key)| problem.contains(key)),
@@ -188,7 +192,8 @@ async fn names_the_packs_of_an_undeleted_disk_whose_head_is_lost() {
     assert_eq!(host.check_disks().await.problems, [""; 0]);
     cluster.store.set_object("heads/disk/00000001", None);
     let (prefix, problems) = (format_packs_prefix(&cluster, "disk"), host.check_disks().await.problems);
-    assert!(problems.len() == 1 && problems[0].contains(&prefix), "problems={problems:?}");
+    assert!(problems.len() == 2 && problems[0].contains(&prefix), "problems={problems:?}");
+    assert!(problems[1].contains("heads/disk/00000001 is lost"), "problems={problems:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Cordoning and draining this host or a named one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, Client, DrainQuery, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE};
-use wakedisk_engine::{DiskFilter, DiskInfo, DiskName, HolderInfo, RequestScope};
+use wakedisk_engine::{AttachmentId, DiskFilter, DiskInfo, DiskName, HolderInfo, RequestScope};
 
 use super::Routes;
 use super::extract::{Origin, PathSegments, QueryParameters};
@@ -57,14 +58,20 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
     let drain_exports = RequestScope::run_request(None, drain_exports(daemon.exports.clone(), query, undos.clone()));
     let results = daemon.environment.run_detached(drain_exports);
     let drain = async {
-        let mut slept_disks = Vec::new();
-        for (name, result) in results.await? {
-            slept_disks.extend(result.map_err(|error| describe_failure(&name, error))?.then(|| name.to_string()));
+        let (results, earlier_search) = tokio::join!(biased; results, find_own_disks(&daemon));
+        let (mut slept_names, mut is_complete) = (BTreeSet::new(), true);
+        for (name, result) in results? {
+            match result.map_err(|error| describe_failure(&name, error))? {
+                true => _ = slept_names.insert(name),
+                false => is_complete = false,
+            }
         }
-        if let Some(backup) = &daemon.backup {
-            backup.wait_for_jobs().await;
+        // Usually the search that overlapped the sleeps has found only their disks, and need not be repeated.
+        is_complete &= earlier_search?.disks.iter().all(|info| slept_names.contains(&info.name));
+        if !is_complete {
+            slept_names.extend(drain_earlier_processes(&daemon, query, &undos).await?);
         }
-        slept_disks.extend(drain_earlier_processes(&daemon, query, &undos).await?.iter().map(DiskName::to_string));
+        let slept_disks = slept_names.iter().map(DiskName::to_string).collect();
         HostResult::Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
     };
     daemon.run_with_timeout(drain).await
@@ -112,27 +119,66 @@ async fn drain_export(
     }
 }
 
+/// The disks whose heads assign an attachment to this host.
+struct OwnDisks<'a> {
+    host_name: &'a str,
+    /// Those of other running hosts with this name. A restart can change the own URL.
+    other_urls: Vec<String>,
+    disks: Vec<DiskInfo>,
+}
+
+impl OwnDisks<'_> {
+    fn is_own_host(&self, host: &HolderInfo) -> bool {
+        host.host_name == self.host_name && !self.other_urls.contains(&host.api_url)
+    }
+
+    fn find_attachment(&self, info: &DiskInfo) -> Option<AttachmentId> {
+        match &info.details.interrupted_holder {
+            Some(last) => self.is_own_host(&last.holder.clone().into()).then_some(last.attachment_id),
+            None => info
+                .attachment_id
+                .filter(|_| info.holder.iter().chain(&info.suspended_by).any(|host| self.is_own_host(host))),
+        }
+    }
+}
+
+async fn find_own_disks(daemon: &Daemon) -> HostResult<OwnDisks<'_>> {
+    let mut own = OwnDisks { host_name: &daemon.name, other_urls: Vec::new(), disks: Vec::new() };
+    let list_disks = async {
+        let has_own_name = |info: &DiskInfo| own.find_attachment(info).is_some();
+        let filter = DiskFilter { name_prefix: "", host_name: Some(&daemon.name), predicate: Some(&has_own_name) };
+        let (mut disks, mut after) = (Vec::new(), None);
+        loop {
+            let page = daemon.engine.catalog.find_disks(filter, after.as_ref(), MAX_PAGE_SIZE).await?;
+            for name in &page.damaged_names {
+                tracing::warn!(disk = %name, "the drain skips a damaged head");
+            }
+            disks.extend(page.disks);
+            after = page.next_after;
+            if after.is_none() {
+                return HostResult::Ok(disks);
+            }
+        }
+    };
+    let (other_urls, mut disks) = tokio::try_join!(biased; daemon.list_other_urls_with_own_name(), list_disks)?;
+    own.other_urls = other_urls;
+    disks.retain(|info| own.find_attachment(info).is_some());
+    Ok(OwnDisks { disks, ..own })
+}
+
 /// Ends each attachment that a head still assigns to this host, although it has no export. Returns their disks.
 async fn drain_earlier_processes(
     daemon: &Daemon,
     query: DrainQuery,
     undos: &watch::Receiver<()>,
 ) -> HostResult<Vec<DiskName>> {
-    // A restart can change the URL.
-    let other_urls = daemon.list_other_urls_with_own_name().await?;
-    let is_own_host = |host: &HolderInfo| host.host_name == daemon.name && !other_urls.contains(&host.api_url);
-    let find_own_attachment = |info: &DiskInfo| match &info.details.interrupted_holder {
-        Some(last) => is_own_host(&last.holder.clone().into()).then_some(last.attachment_id),
-        None => info.attachment_id.filter(|_| info.holder.iter().chain(&info.suspended_by).any(is_own_host)),
-    };
-    let is_own_disk = |info: &DiskInfo| find_own_attachment(info).is_some();
-    let end_attachment = async |info: DiskInfo| loop {
+    let own = find_own_disks(daemon).await?;
+    let end_attachment = async |info: &DiskInfo| loop {
         check_draining(undos)?;
-        let result =
-            daemon.engine.end_attachment(&info.name, find_own_attachment(&info), query.discard_unflushed).await;
+        let result = daemon.engine.end_attachment(&info.name, own.find_attachment(info), query.discard_unflushed).await;
         match result.map_err(HostError::from) {
-            Ok(_) => return Ok(Some(info.name)),
-            Err(HostError::HeldElsewhere { holder, .. }) if is_own_host(&holder) => {}
+            Ok(_) => return Ok(Some(info.name.clone())),
+            Err(HostError::HeldElsewhere { holder, .. }) if own.is_own_host(&holder) => {}
             Err(HostError::HeldElsewhere { .. } | HostError::Other(ApiError { kind: ErrorKind::NotFound, .. })) => {
                 return Ok(None);
             }
@@ -140,19 +186,7 @@ async fn drain_earlier_processes(
         }
         tokio::time::sleep(TAKEOVER_POLL_INTERVAL).await;
     };
-    let (mut results, mut after) = (Vec::new(), None);
-    loop {
-        let filter = DiskFilter { name_prefix: "", host_name: Some(&daemon.name), predicate: Some(&is_own_disk) };
-        let page = daemon.engine.catalog.find_disks(filter, after.as_ref(), MAX_PAGE_SIZE).await?;
-        for name in &page.damaged_names {
-            tracing::warn!(disk = %name, "the drain skips a damaged head");
-        }
-        results.extend(join_all(page.disks.into_iter().map(&end_attachment)).await);
-        after = page.next_after;
-        if after.is_none() {
-            return results.into_iter().filter_map(Result::transpose).collect();
-        }
-    }
+    join_all(own.disks.iter().map(&end_attachment)).await.into_iter().filter_map(Result::transpose).collect()
 }
 
 /// Undo the drain of this host

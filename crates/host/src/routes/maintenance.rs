@@ -1,4 +1,4 @@
-//! `/v1/gc`, `/v1/fsck` and `/v1/finalize`, which stream their progress.
+//! `/v1/gc` and `/v1/finalize`, and the streaming of their progress.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,20 +13,18 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use utoipa_axum::routes;
-use wakedisk_api::{
-    ApiError, ErrorKind, FinalizeReport, FinalizeRequest, FsckReport, FsckRequest, GcReport, GcRequest, Progress,
-};
-use wakedisk_engine::{self as engine, FsckOptions, GcOptions};
+use wakedisk_api::{ApiError, ErrorKind, FinalizeReport, FinalizeRequest, GcReport, GcRequest, Progress};
+use wakedisk_engine::{self as engine, GcOptions};
 
 use super::Routes;
-use super::extract::{JsonBody, parse_name};
+use super::extract::JsonBody;
 use crate::daemon::{Daemon, MAX_MAINTENANCE_JOB_COUNT};
 use crate::error::{HostError, HostResult};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(collect_garbage)).routes(routes!(check_disks)).routes(routes!(finalize_bucket))
+    Routes::new().routes(routes!(collect_garbage)).routes(routes!(finalize_bucket))
 }
 
 /// Runs `job` for as long as the client stays connected, and sends it each result of `get_report` as it goes.
@@ -117,41 +115,6 @@ async fn collect_garbage(
             error_count,
             errors,
             retained_log_count,
-        }
-    })
-}
-
-/// Check that everything that the disks reference exists, and account for the stored bytes
-///
-/// Closing the connection stops the check.
-#[utoipa::path(post, path = "/v1/fsck", tag = "maintenance", request_body = FsckRequest, responses(
-    (status = OK, body = Progress<FsckReport>, content_type = "application/x-ndjson"), (status = "default", body = ApiError)))]
-async fn check_disks(
-    State(daemon): State<Arc<Daemon>>,
-    JsonBody(request): JsonBody<FsckRequest>,
-) -> HostResult<Response> {
-    let name = request.name.as_deref().map(parse_name).transpose()?;
-    let options = FsckOptions { name, is_data_verified: request.verify_data };
-    let (engine, report) = (daemon.engine.clone(), Arc::new(Mutex::default()));
-    let job_report = report.clone();
-    let job = async move {
-        engine.release_pins(&request.release_pins).await?;
-        Ok(engine.check_disks(&options, &job_report).await?)
-    };
-    stream_progress(daemon, job, move || {
-        let report: engine::FsckReport = report.lock().clone();
-        FsckReport {
-            disk_count: report.disk_count,
-            snapshot_count: report.snapshot_count,
-            pack_count: report.pack_count,
-            stored_bytes: report.stored_bytes,
-            live_bytes: report.live_bytes,
-            snapshot_bytes: report.snapshot_bytes,
-            garbage_bytes: report.garbage_bytes,
-            unreferenced_pack_count: report.unreferenced_pack_count,
-            shared_bytes: report.shared_bytes,
-            problem_count: report.problem_count,
-            problems: report.problems,
         }
     })
 }

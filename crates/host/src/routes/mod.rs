@@ -13,6 +13,7 @@ mod disks;
 mod drain;
 mod extract;
 mod forks;
+mod fsck;
 mod hosts;
 mod input;
 mod lifecycle;
@@ -55,6 +56,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(lifecycle::build_routes())
         .merge(forks::build_routes())
         .merge(lost_log::build_routes())
+        .merge(fsck::build_routes())
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())
         .merge(transfers::build_routes())

@@ -5,6 +5,7 @@ mod cordons;
 mod deadlines;
 mod failure_detection;
 mod fixture;
+mod fleet_checks;
 mod forced_wakes;
 mod forks;
 mod former_holders;

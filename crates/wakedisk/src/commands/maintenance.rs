@@ -125,6 +125,9 @@ pub struct FsckArgs {
     /// May be repeated
     #[arg(long = "release-pin", value_name = "KEY", conflicts_with = "name")]
     release_pins: Vec<String>,
+    /// Write the missing entries of the indexes that listings use, instead of reporting them
+    #[arg(long)]
+    repair_index: bool,
 }
 
 impl Action for FsckArgs {
@@ -137,6 +140,8 @@ impl Action for FsckArgs {
                 name: self.name.clone(),
                 verify_data: self.verify_data,
                 release_pins: self.release_pins.clone(),
+                repair_index: self.repair_index,
+                part: None,
             },
         );
         let show_progress = |FsckReport { disk_count, stored_bytes, problem_count, .. }| {

@@ -1,14 +1,15 @@
 //! Compares the indexes with the heads themselves, and rebuilds them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use wakedisk_format::keys::IndexKind;
-use wakedisk_format::{DiskKey, DiskState};
+use futures::future::join_all;
+use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, IndexKind};
+use wakedisk_format::{DiskKey, DiskName, DiskState};
 use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 
 use super::HeadIndex;
 use super::head_writes::get_required_index;
-use crate::bucket::{IndexPage, KeyRange, StoredHead, compare_keys};
+use crate::bucket::{DescriptorStore, IndexPage, KeyRange, StoredHead, compare_keys};
 use crate::protocol::head::get_responsible_holder;
 
 /// What the listings of the heads and of both indexes show at one key.
@@ -65,6 +66,22 @@ impl HeadIndex {
         (rows, IndexPage { keys, next_after })
     }
 
+    /// Returns the incarnations of `name` that have an entry and no head.
+    pub async fn list_lost_heads(&self, requester: Requester, name: &DiskName) -> BTreeSet<DiskKey> {
+        let mut lost_keys = BTreeSet::new();
+        for kind in [IndexKind::Live, IndexKind::Deleted] {
+            let mut next_range = Some(KeyRange::from_prefix(&format!("{name}/")));
+            while let Some(range) = next_range {
+                let page = self.list_entry_page(requester, kind, &range, MAX_KEYS_PER_REQUEST).await;
+                let heads = join_all(page.keys.iter().map(|key| self.heads.read_head(requester, key))).await;
+                lost_keys
+                    .extend(page.keys.into_iter().zip(heads).filter(|(_, head)| *head == Ok(None)).map(|(key, _)| key));
+                next_range = page.next_after.map(|after| range.with_after(after));
+            }
+        }
+        lost_keys
+    }
+
     /// Writes the entries of `stored` that `row` lacks, and removes those of a finished head. `None` is a damaged head,
     /// which gets an entry so that listings report it.
     pub async fn rebuild_entries(&self, requester: Requester, row: &AuditedKey, stored: Option<&StoredHead>) {
@@ -97,12 +114,12 @@ impl HeadIndex {
 
     /// Returns the prefix of an index that lacks an entry of `stored`, which the caller has read after `row`. That is no
     /// problem if the head has changed since.
-    #[allow(dead_code)]
     pub async fn find_missing_entry(
         &self,
         requester: Requester,
         row: &AuditedKey,
         stored: &StoredHead,
+        descriptors: &DescriptorStore,
     ) -> Option<&'static str> {
         let is_optional = stored.head.state == DiskState::Creating || stored.head.successor.is_some();
         if let Some(kind) =
@@ -112,7 +129,11 @@ impl HeadIndex {
             return Some(kind.get_prefix());
         }
         let holder = get_responsible_holder(&stored.head)?;
-        (!self.has_holder_entry(requester, holder, &row.key.name).await)
-            .then_some(wakedisk_format::keys::HOLDER_ENTRIES_PREFIX)
+        if self.has_holder_entry(requester, holder, &row.key.name).await {
+            return None;
+        }
+        // A swap that landed after the recovery of its log has no entry, and has held nothing.
+        let is_recovered = descriptors.read_descriptor(requester.class, holder.log_id).await.ok()?.is_recovered();
+        (!is_recovered || stored.head.suspended_by.is_some()).then_some(HOLDER_ENTRIES_PREFIX)
     }
 }

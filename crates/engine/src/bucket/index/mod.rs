@@ -8,10 +8,9 @@ mod holders;
 
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
 use wakedisk_format::DiskKey;
 use wakedisk_format::keys::IndexKind;
-use wakedisk_store::{Class, ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
+use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::audit::AuditedKey;
 use self::head_writes::get_required_index;
@@ -124,29 +123,6 @@ impl HeadIndex {
         let (keys, is_truncated) =
             list_entries(&self.store, requester, start, limit, |key| kind.parse_entry_key(key)).await;
         range.limit_page(IndexPage { next_after: keys.last().filter(|_| is_truncated).cloned(), keys })
-    }
-
-    /// Lists every head that is not finished, and awaits `wait_between_pages` before each page but the first of an index.
-    /// A deleted one can occur twice. Rule `ListLiveBeforeDeleted`.
-    #[allow(dead_code)]
-    pub fn stream_keys<F: Future<Output = ()> + Send>(
-        &self,
-        class: Class,
-        wait_between_pages: impl Fn() -> F + Copy + Send,
-    ) -> impl Stream<Item = DiskKey> + Send {
-        let stream_index = move |kind| {
-            stream::unfold(Some(KeyRange::default()), move |range| async move {
-                let range = range?;
-                if range.after.is_some() {
-                    wait_between_pages().await;
-                }
-                let page = self.list_page(class.into(), kind, &range, MAX_KEYS_PER_REQUEST).await;
-                Some((stream::iter(page.keys), page.next_after.map(|after| range.with_after(after))))
-            })
-        };
-        // The stage can advance during the first scan.
-        let deleted = stream::once(async move { stream::iter(self.is_complete().then_some(IndexKind::Deleted)) });
-        stream::iter([IndexKind::Live]).chain(deleted.flatten()).flat_map(stream_index).flatten()
     }
 
     /// Removes the entries that neither `stored` nor any later version needs. `is_retired` says that it is a tombstone

@@ -12,7 +12,7 @@ use az::SaturatingAs;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
-use wakedisk_format::{LogDescriptor, LogId, LogState};
+use wakedisk_format::{LogDescriptor, LogId};
 use wakedisk_log_protocol::{LogServerClient, StreamId};
 use wakedisk_store::Class;
 
@@ -78,10 +78,7 @@ impl Recoverer {
     /// Rule `DeleteOnlyDroppedGroups`. Without a descriptor, `streams` stay: it may be restored.
     async fn sweep_log_streams(&self, log_id: LogId, mut streams: ListedStreams) {
         let Ok(stored) = self.descriptors.read_descriptor(Class::Gc, log_id).await else { return };
-        let is_released = match &stored.descriptor.state {
-            LogState::Recovered(outcome) => !self.has_held_disk(log_id, &outcome.damaged_disks).await,
-            LogState::Active | LogState::Sealing => false,
-        };
+        let is_released = !self.is_log_needed(log_id, &stored.descriptor).await;
         streams.retain(|(_, stream)| is_released || stored.descriptor.has_dropped_server_group(stream.group_number));
         join_all(streams.iter().map(|(client, stream)| delete_stream(client, *stream))).await;
     }

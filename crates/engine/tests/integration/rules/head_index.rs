@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use wakedisk_engine::FsckOptions;
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{DiskKey, DiskState, Head, keys};
 use wakedisk_store::StoreError;
@@ -234,4 +235,89 @@ async fn next_swap_indexes_a_head_of_a_stray_host() {
     cluster.store.set_object(&key, Some(Head::new(1.into(), DISK_SIZE).encode(&key)));
     host.wake_disk("stray").await;
     assert_eq!(list_disks(&host).await, ["stray"]);
+}
+
+async fn check_disks(host: &Host, is_index_repaired: bool) -> Vec<String> {
+    let report = Mutex::default();
+    host.engine.check_disks(&FsckOptions { is_index_repaired, ..FsckOptions::default() }, &report).await.unwrap();
+    report.into_inner().problems
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_and_repairs_each_missing_entry_and_gc_deletes_nothing_for_it() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("retained", 4).await;
+    host.engine.soft_delete_disk(&parse_name("retained")).await.unwrap();
+    let _disk = host.create_awake_disk("awake").await;
+    for (prefix, name) in [("live/", "awake"), ("deleted/", "retained"), ("held/", "awake")] {
+        let keys = cluster.store.list_keys(prefix);
+        keys.iter().filter(|key| key.contains(name)).for_each(|key| cluster.store.set_object(key, None));
+        host.collect_garbage().await;
+        let problems = check_disks(&host, false).await;
+        let expected = format!("disk {name}: the index {prefix} lacks it");
+        assert!(matches!(&problems[..], [problem] if problem.starts_with(&expected)), "problems={problems:?}");
+        assert_eq!((check_disks(&host, true).await, check_disks(&host, false).await), (vec![], vec![]));
+    }
+    assert_eq!(
+        (list_disks(&host).await, list_deleted_disks(&host).await),
+        (vec!["awake".into()], vec!["retained".into()])
+    );
+    assert_eq!(super::holder_index::list_disks_of(&host, "host-0").await, ["awake"]);
+    host.engine.undelete_disk(&parse_name("retained"), None, &parse_name("retained")).await.unwrap();
+    cluster.assert_content("retained", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_the_lost_head_of_an_empty_disk_until_it_is_restored_or_purged() {
+    for is_restored in [true, false] {
+        let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+        let host = cluster.start_host().await;
+        host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
+        let head = cluster.store.get_object(key);
+        cluster.store.set_object(key, None);
+        host.run_collection(Default::default()).await;
+        assert_eq!(host.engine.catalog.list_disks(None, 10).await.unwrap().damaged_names, [name.clone()].into());
+        assert!(matches!(&check_disks(&host, true).await[..], [problem] if problem.contains(key)));
+        match is_restored {
+            true => cluster.store.set_object(key, head),
+            false => host.engine.purge_damaged_heads(&name).await.unwrap(),
+        }
+        assert_eq!(list_disks(&host).await.len(), usize::from(is_restored));
+        assert_eq!(scan_names(&host).await.len(), usize::from(is_restored));
+        assert_eq!(check_disks(&host, false).await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_finds_a_disk_that_is_created_and_deleted_meanwhile_without_reading_tombstones() {
+    let cluster = Cluster::default();
+    let (host, checker) = (cluster.start_host().await, cluster.start_host().await);
+    host.create_filled_disk("purged", 1).await;
+    host.delete_disk("purged").await;
+    host.collect_garbage().await;
+    let (pin_listing, index_listing) = (Gate::default(), Gate::default());
+    let is_pin_listing: Matcher = |request| request.method == Method::List && request.key == "pins/";
+    // The first of these is the check's own.
+    let is_index_listing: Matcher = |request| request.method == Method::List && request.key == "live/";
+    let is_tombstone: Matcher = |request| HEAD_GET(request) && request.key.starts_with("heads/purged/");
+    set_script(
+        &checker,
+        [
+            hold_after(is_pin_listing, 0, &pin_listing),
+            hold_after(is_index_listing, 1, &index_listing),
+            lose_requests(is_tombstone),
+        ],
+    );
+    let change_disks = async {
+        pin_listing.wait_until_reached().await;
+        host.create_filled_disk("new", 1).await;
+        pin_listing.open();
+        index_listing.wait_until_reached().await;
+        host.engine.soft_delete_disk(&parse_name("new")).await.unwrap();
+        host.collect_garbage().await;
+        index_listing.open();
+    };
+    let check = tokio::time::timeout(Duration::from_secs(600), check_disks(&checker, false));
+    assert_eq!(tokio::join!(check, change_disks).0, Ok(Vec::new()));
 }

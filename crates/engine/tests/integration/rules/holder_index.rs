@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{DiskFilter, DiskInfo, ReleaseReason, WakeMode};
+use wakedisk_format::{CommitHeader, encode_object, keys};
 use wakedisk_test_support::{Fault, Method};
 
 use super::script::*;
@@ -122,4 +123,17 @@ async fn successor_removes_the_entry_of_a_handover_after_the_sleep() {
     receiver.sleep_disk("disk").await;
     sleep_seconds(60).await;
     assert_eq!(cluster.store.list_keys("held/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_host_lists_a_bounded_part_of_the_seals_of_earlier_processes() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.gc.audit_interval = Duration::from_secs(100)).await;
+    for number in 0..50_000_u128 {
+        let key = keys::format_slot_key((number * (u128::MAX / 50_000)).into(), 0, 0);
+        cluster.store.set_object(&key, Some(encode_object(&key, &CommitHeader::Seal)));
+    }
+    let requests = host.record_requests();
+    sleep_seconds(150).await;
+    assert_eq!(requests.lock().iter().filter(|(method, key)| *method == Method::List && key == "logs/").count(), 32);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_engine::{EngineError, WakeMode};
 use wakedisk_format::{CommitHeader, LogDescriptor, LogState, decode_object, encode_object, keys};
-use wakedisk_test_support::{MemoryStore, Zones};
+use wakedisk_test_support::{MemoryStore, Method, Zones};
 
 use super::script::*;
 use crate::fixture::{Host, parse_name, sleep_seconds};
@@ -79,6 +79,21 @@ async fn head_that_was_missing_during_a_discard_is_damaged() {
         watcher.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap();
         watcher.wake_disk("disk").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandonment_reads_only_the_hosts_disks_and_deletes_nothing_for_a_missing_entry() {
+    let (scenario, watcher) = start_scenario().await;
+    watcher.create_filled_disk("unrelated", 1).await;
+    lose_log(&scenario, &[]).await;
+    scenario.cluster.store.set_object(&scenario.cluster.store.list_keys("held/host-host-0/disk/")[0], None);
+    sleep_seconds(30).await;
+    let unrelated_read = watcher.hold_requests(Method::Get, "heads/unrelated/");
+    watcher.engine.accept_checkpoint(&parse_name("other"), true).await.unwrap().1.unwrap();
+    unrelated_read.open();
+    sleep_seconds(120).await;
+    watcher.engine.sweep_logs().await;
+    assert!(count_commits(&scenario) > 0);
 }
 
 #[tokio::test(start_paused = true)]
