@@ -65,7 +65,10 @@ impl Finalizer<'_> {
             let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range).await;
             rows.retain(AuditedKey::needs_read);
             self.report.lock().disk_count += rows.len() as u64;
-            try_join_all(rows.iter().map(&migrate_disk)).await.map(|_| page)
+            try_join_all(rows.iter().map(&migrate_disk)).await?;
+            // These calls run one at a time, so one for each disk would limit the migration to a disk per round trip.
+            self.manager.heads.gc_queue.store_deferred_entries().await;
+            Ok(page)
         };
         scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &migrate_page).await
     }
@@ -86,9 +89,7 @@ impl Finalizer<'_> {
             result => result?,
         }
         // Hosts of 0.4.0 have enqueued nothing, and the passes that found their work end with the finalization.
-        let queue = &self.manager.heads.gc_queue;
-        queue.defer_entry(GcEntry::from_key(key), Duration::ZERO);
-        queue.store_deferred_entries().await;
+        manager.heads.gc_queue.defer_entry(GcEntry::from_key(key), Duration::ZERO);
         self.report.lock().examined_disk_count += 1;
         Ok(())
     }

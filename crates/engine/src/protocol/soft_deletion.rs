@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use az::SaturatingAs;
-use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Reservation};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head, ReleaseReason, Reservation};
 
 use super::head::{Attachment, replace_attachment};
 
@@ -37,7 +37,17 @@ pub(crate) fn soft_delete_disk(head: &mut Head, deleted_at: u64, retention: Dura
 
 /// Returns `source` as a live head.
 pub(crate) fn create_undeleted_head(source: Head) -> Head {
-    Head { state: DiskState::Live, deleted_at: 0, retention_millis: 0, destination: None, holder: None, ..source }
+    // The delete has ended that attachment, and the index of its host has no entry for the new head.
+    let last_holder = source.last_holder.clone().filter(|last| last.reason != ReleaseReason::Takeover);
+    Head {
+        state: DiskState::Live,
+        deleted_at: 0,
+        retention_millis: 0,
+        destination: None,
+        holder: None,
+        last_holder,
+        ..source
+    }
 }
 
 /// Rule `ReserveBeforeLink`: returns the first version at the destination of `source`, the head at `source_key`.

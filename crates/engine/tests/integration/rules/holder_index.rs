@@ -137,3 +137,15 @@ async fn idle_host_lists_a_bounded_part_of_the_seals_of_earlier_processes() {
     sleep_seconds(150).await;
     assert_eq!(requests.lock().iter().filter(|(method, key)| *method == Method::List && key == "logs/").count(), 32);
 }
+
+#[tokio::test(start_paused = true)]
+async fn undeleted_disk_no_longer_counts_as_taken_over() {
+    let (cluster, [name, new_name]) = (Cluster::default(), ["disk", "renamed"].map(parse_name));
+    let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
+    host.create_awake_disk("disk").await;
+    host.process.crash();
+    sleep_seconds(60).await;
+    assert_eq!(list_disks_of(&peer, "host-0").await, ["disk"]);
+    peer.engine.soft_delete_disk(&name).await.unwrap();
+    assert_eq!(peer.engine.undelete_disk(&name, None, &new_name).await.unwrap().disk.details.last_holder, None);
+}
