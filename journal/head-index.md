@@ -3,6 +3,27 @@
 **Problem.** Every listing read `heads/`, where a purged name leaves two keys for ever. With 0.4.0, `list --host` took 609 s at a million disks,
 `drain` always timed out from 100,000 names even if all were purged, and `fsck` checked 190 disks/s. [Indexes](../docs/internals/indexes.md) has the result.
 
+## Results
+
+`bench scale` on 32 idle cores and the standard store, three runs, each beside four other runs with stores of their own. Every answer was verified.
+
+| 2 million forks and 2 million purged names | Runs |
+|---|---|
+| `list-names` | 10.6, 11.5, 11.7 s, on one core |
+| `drain` of 800 disks | 0.38, 0.49, 0.50 s |
+| `list --host` of a running; of a dead host | 0.35 to 0.39 s; 0.39 to 0.53 s |
+| A page of `list` with any filter, p50; the slowest of 240 | 359 to 445 ms; 887 ms |
+| `list-deleted` of 100 disks | 0.27 to 0.41 s |
+| Filling the store | 43 s |
+
+| `fsck`, as many purged names as forks | Disks/s for each host |
+|---|---|
+| 100,000 forks, one host | 1,969, 1,884, 1,891 |
+| 400,000 forks, four hosts | 1,025, 893, 1,021 |
+
+The forks have no packs of their own, which would add reads. `finalize` of 200,000 disks did not finish in 200 s: each disk awaited the PUT of GC's queue behind one lock.
+It now does that once for each page, which has not been timed. With 0.4.0, the cases `pages` and `hosts` did not finish in 200 s at 20,000 forks.
+
 ## When to write the entry
 
 | Option | Cost | Why not |
