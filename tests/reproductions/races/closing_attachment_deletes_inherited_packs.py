@@ -25,6 +25,9 @@ def run_test(is_control):
         client.flush()
         call_api(host_b, "POST", "/v1/disks/base/sleep")
         fork_id = call_api(host_b, "POST", "/v1/disks/base/forks", {"name": "fork"})["id"]
+        # The first holder of a disk does not list its packs.
+        wake_disk(host_b, "fork")
+        call_api(host_b, "POST", "/v1/disks/fork/sleep")
         is_listing_held, is_swap_applied, is_base_listed = threading.Event(), threading.Event(), threading.Event()
         is_sleep_requested, is_swap_released = threading.Event(), threading.Event()
 
