@@ -30,9 +30,9 @@ pub struct GcTimer {
 pub struct GcEntry {
     pub key: Option<DiskKey>,
     pub pin: Option<PinId>,
-    /// If set, the entry applies only to a live head in this epoch that has no holder. Any other has its own entry.
+    /// If set, the entry applies only to a live head in this epoch that nobody holds. Any other has its own entry.
     pub epoch: Option<u64>,
-    /// If set, the entry applies only to a head without a holder whose next snapshot expires at this Unix second.
+    /// If set, the entry applies only to a head that nobody holds, and whose next snapshot expires at this Unix second.
     pub expires_at: Option<u64>,
     /// If set, the entry stands for the heads that still name this log, which its recovery had no reason to swap.
     pub recovered_log: Option<LogId>,

@@ -91,16 +91,15 @@ impl GcContext<'_> {
         let head = &stored.head;
         if entry.epoch.is_none() && entry.expires_at.is_none() {
             return Ok(true);
-        } else if head.state != DiskState::Live || head.holder.is_some() {
+        }
+        if head.state != DiskState::Live
+            || entry.epoch.is_some_and(|epoch| epoch != head.epoch)
+            || self.is_held(stored).await?
+        {
             return Ok(false);
         }
-        Ok(match entry.epoch {
-            Some(epoch) => epoch == head.epoch,
-            None => {
-                protocol::head::find_next_expiry(&self.load_all_snapshots(stored.clone()).await?.head)
-                    == entry.expires_at
-            }
-        })
+        let Some(expires_at) = entry.expires_at else { return Ok(true) };
+        Ok(protocol::head::find_next_expiry(&self.load_all_snapshots(stored.clone()).await?.head) == Some(expires_at))
     }
 
     /// Makes the transitions that are due for `stored`, and keeps it at the newest version. Returns whether its packs are

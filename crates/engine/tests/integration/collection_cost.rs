@@ -149,3 +149,22 @@ async fn frees_the_unflushed_uploads_of_a_crashed_holder_that_has_logged_no_reco
     sleep_seconds(300).await;
     cluster.assert_no_data();
 }
+
+#[tokio::test(start_paused = true)]
+async fn expires_the_snapshot_of_a_disk_whose_head_still_names_a_recovered_log() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let (collector, host) = (cluster.start_collecting_host().await, cluster.start_host().await);
+    host.create_filled_disk("disk", 1).await;
+    collector
+        .engine
+        .create_expiring_snapshot(&name, &parse_name("short"), Some(Duration::from_secs(300)))
+        .await
+        .unwrap();
+    host.wake_disk("disk").await;
+    sleep_seconds(10).await;
+    host.process.crash();
+    sleep_seconds(200).await;
+    assert_eq!(collector.engine.list_snapshots(&name).await.unwrap().len(), 1);
+    sleep_seconds(150).await;
+    assert_eq!(collector.engine.list_snapshots(&name).await.unwrap().len(), 0);
+}
