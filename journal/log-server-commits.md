@@ -52,14 +52,18 @@ busy host, though.
 |---|---|---|---|
 | One | 1.44 / 2.6 | 1.39 / 2.4 | 196 |
 | Two, the first version | 1.34 / 2.3 | | 210 |
-| Any number, at most 4,000 a second | 1.27 / 2.3 | 1.29 / 2.4 | 221 |
-| Without that limit, on two connections | | 1.22 / 2.3 | |
+| Sixteen, at most 4,000 a second | 1.27 / 2.3 | 1.29 / 2.4 | 221 |
+| Without the limit on the rate, on two connections | | 1.22 / 2.3 | |
 | The same on four | | 1.23 / 2.5 | |
 
 Other runs of this table had stolen CPU time, and were up to 30 times slower in every row that they hit. "Few batches in flight" was
 a wrong guess. A server syncs the requests of a connection in turn, so with two a record waits for a free slot, then behind the
-other batch, then for its own sync. On a real network any fixed small number also wastes the round trip. The limit is therefore a
-rate, which bounds the CPU time, and there are two connections.
+other batch, then for its own sync. With 16 that wait is a small part of any round trip. A limit on
+the rate bounds the CPU time, and there are two connections.
+
+Raising 16 to 128, for long round trips, was a second wrong guess. At the peak below, on a machine with a load of 70 and a fifth of its
+time stolen, p50 was 92 to 160 ms with 16 (three runs), and 390 to 760 ms with 128 (four runs, three of them with later changes). The low
+limit makes batches grow when the host is short of CPU: it sent 540 to 860 a second instead of 1,100 to 2,000.
 
 ## The peak
 
@@ -93,6 +97,13 @@ p99 was 13 to 15 s. Now:
 | A member is silent for 1 s, or for 3 s if no quorum answers without it | It is dropped |
 | A member is later than the other two for 1 s | It is replaced if its zone has another server, and otherwise stays |
 | A group is retired | Its checkpoints are spread over 5 s |
+
+On that busy machine, a server that was stopped or killed at the peak was dropped without any record going to the main bucket. The
+latency of that case has yet to be measured on an idle one.
+
+Each of these removals fails a test in `rules::server_commits` or `rules::server_groups`: the second answer, distinct members, publication
+before use, the heartbeat lease and its length, a check that follows its flush, checkpoints before a floor rises or a group is dropped,
+publication before truncation, checks of an idle host, and the two rules for servers that are slow but answer.
 
 ## Requests to the bucket
 

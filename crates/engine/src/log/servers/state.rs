@@ -16,8 +16,9 @@ use crate::util::token_bucket::TokenBucket;
 /// Even if others succeed, a request is overdue after this many ticks, and one more for each `BYTES_PER_TICK`.
 const OVERDUE_TICK_COUNT: usize = 40;
 const BYTES_PER_TICK: usize = 4 << 20;
-/// These cover a busy host's batches for a round trip of 30 ms. The rest waits in the log's queue, which is fair.
-const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 128;
+/// A record waits for about this fraction of a round trip, in the log's queue, which is fair. A host that is short of CPU
+/// has long round trips, and so sends fewer and larger batches.
+const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 16;
 const MAX_SMALL_BYTES_IN_FLIGHT: usize = 4 << 20;
 const MAX_LARGE_BATCHES_IN_FLIGHT: usize = 2;
 /// A batch costs six system calls, so this bounds the CPU time of a busy host, whose records then share batches.
