@@ -108,9 +108,13 @@ impl Machine<'_> {
     /// Returns the state in which this host, without a claim, continues from `stored`.
     fn choose_state(&self, stored: StoredDescriptor) -> State {
         match stored.descriptor.state {
-            LogState::Active => return State::Claiming(stored),
+            // After a claim, this means that the bucket was restored, so nothing that was read or waited for counts.
+            LogState::Active => {
+                *self.takeover.lease_start.lock() = None;
+                return State::Claiming(stored);
+            }
             LogState::Recovered(_) => return State::Recovered(stored.descriptor),
-            LogState::Sealing => _ = self.takeover.lease_start.get_or_init(|| stored.observed_at),
+            LogState::Sealing => _ = self.takeover.lease_start.lock().get_or_insert(stored.observed_at),
         }
         let claim_duration = self.recoverer.config.heartbeat_interval * CLAIM_INTERVAL_COUNT;
         let now = self.recoverer.environment.get_boot_time();
@@ -125,7 +129,7 @@ impl Machine<'_> {
     }
 
     fn get_lease_end(&self, stored: &StoredDescriptor) -> Duration {
-        let lease_start = self.takeover.lease_start.get().copied().unwrap_or(stored.observed_at);
+        let lease_start = self.takeover.lease_start.lock().unwrap_or(stored.observed_at);
         compute_lease_expiry(&stored.descriptor, lease_start, self.is_own)
     }
 
@@ -153,15 +157,14 @@ impl Machine<'_> {
             DescriptorWrite::Written(written) => written,
             DescriptorWrite::Conflict(current) => return Ok(self.choose_state(current)),
         };
-        self.takeover.lease_start.get_or_init(|| stored.observed_at);
+        self.takeover.lease_start.lock().get_or_insert(stored.observed_at);
         tracing::info!(log = %written.log_id, host = written.descriptor.host_name, "recovering log");
         Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, early_reads) })
     }
 
     async fn follow_claim(&self, stored: StoredDescriptor) -> Result<State> {
         let (environment, max_delay) = (&self.recoverer.environment, self.recoverer.config.heartbeat_interval);
-        let waited =
-            environment.get_boot_time().saturating_sub(self.takeover.lease_start.get().copied().unwrap_or_default());
+        let waited = environment.get_boot_time().saturating_sub(self.takeover.lease_start.lock().unwrap_or_default());
         sleep((waited / POLL_DELAY_DIVISOR).min(max_delay).max(MIN_POLL_DELAY)).await;
         Ok(self.choose_state(self.recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored).await?))
     }
@@ -179,15 +182,15 @@ impl Machine<'_> {
                 Err(error) => error,
             },
             cause = self.takeover.wait_for_stall(), if self.goal == Goal::Retry => cause,
-            result = self.renew_claim(&mut stored) => return result.map(|()| State::Recovered(stored.descriptor)),
+            result = self.renew_claim(&mut stored) => return result.map(|()| self.choose_state(stored)),
         };
         self.give_up_claim(error).await
     }
 
-    /// Returns once `stored` is `Recovered`. A stalled claim is published once, and not renewed.
+    /// Returns once `stored` is no longer `Sealing`. A stalled claim is published once, and not renewed.
     async fn renew_claim(&self, stored: &mut StoredDescriptor) -> Result<()> {
         let mut published_claim = stored.descriptor.claim.clone();
-        while !stored.is_recovered() {
+        while stored.descriptor.state == LogState::Sealing {
             sleep(self.recoverer.config.heartbeat_interval).await;
             let claim = self.describe_claim();
             *stored = if claim.is_stalled && published_claim.as_ref() == Some(&claim) {
@@ -204,8 +207,8 @@ impl Machine<'_> {
     async fn give_up_claim(&self, error: EngineError) -> Result<State> {
         let stored = self.recoverer.descriptors.read_descriptor(Class::Control, self.takeover.log_id).await?;
         // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
-        if stored.is_recovered() {
-            return Ok(State::Recovered(stored.descriptor));
+        if stored.descriptor.state != LogState::Sealing {
+            return Ok(self.choose_state(stored));
         }
         // A stall justifies discarding the log, which an intact object of a newer format does not.
         let _stall = error.is_log_unreadable().then(|| self.takeover.report_stall(error.clone()));
@@ -218,6 +221,9 @@ impl Machine<'_> {
         let (recoverer, log_id) = (self.recoverer, stored.log_id);
         // Only the first recoverer to finish may publish its seals: a later one may have found slots already deleted.
         while !stored.is_recovered() {
+            if stored.descriptor.state == LogState::Active {
+                return Ok(self.choose_state(stored));
+            }
             let descriptor = finish_recovery(&stored.descriptor, outcome.clone());
             let descriptor = if self.goal == Goal::Abandon { mark_abandoned(descriptor) } else { descriptor };
             stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -35,7 +35,7 @@ pub(crate) struct Takeover {
     pub(super) has_large_index: AtomicBool,
     /// A boot time that is later than the sending of the log's last successful heartbeat. This host's concurrent
     /// takeovers of the log share it.
-    pub(super) lease_start: Arc<OnceLock<Duration>>,
+    pub(super) lease_start: Arc<Mutex<Option<Duration>>>,
     /// If it is given, only this disk is replayed, no proof is awaited from log servers, and no head is swapped.
     pub(super) salvaged_disk: Option<DiskKey>,
     phase: Mutex<Phase>,
@@ -50,7 +50,7 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
-    pub(super) fn new(log_id: LogId, goal: Goal, lease_start: Arc<OnceLock<Duration>>) -> Self {
+    pub(super) fn new(log_id: LogId, goal: Goal, lease_start: Arc<Mutex<Option<Duration>>>) -> Self {
         Self {
             log_id,
             goal,

@@ -193,3 +193,19 @@ async fn addresses_that_reach_other_buckets_while_the_seals_are_checked_damage_n
     marker_reads.wait_until_reached().await;
     scenario.image.assert_equal(&*wake.await).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_starts_again_when_its_descriptor_is_restored_to_active() {
+    let (mut scenario, last_swap) = (Scenario::start().await, crate::fixture::Gate::default());
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    let active = scenario.get_descriptor_bytes();
+    set_script(&scenario.peer, [hold_after(HEAD_PUT, 0, &last_swap)]);
+    let wake = start_forced_wake(&scenario.peer, "other");
+    last_swap.wait_until_reached().await;
+    scenario.cluster.store.set_object(&scenario.descriptor_key, Some(active));
+    last_swap.open();
+    wake.await;
+    assert!(matches!(scenario.get_descriptor().state, wakedisk_format::LogState::Recovered(_)));
+    scenario.cluster.assert_content("disk", &scenario.image).await;
+}
