@@ -43,6 +43,21 @@ that hedging cannot help a step that waits for many requests. That holds for two
 With all changes, 800 disks take 959 ms, and the slowest 1,172. Wakes on other hosts than the recoverer wait until the log is
 `Recovered`: with three standby hosts 100 disks take 1,072 ms, and with four 800 take 1,267.
 
+## Real processes
+
+`bench takeover` with one standby host, on a machine with a load average of 35 to 80 from other work. One run each, so these
+show where the time goes, and are no result. Seconds to the first read, p50.
+
+| | Before | After | Timeline after the claim |
+|---|---|---|---|
+| Main bucket, 100 disks | 2.68, 2.79 | 2.35 | Lease until 1.84, swaps until 2.08 |
+| Log servers, 100 disks, 230 MB | 3.13 | 1.88 | Fenced at 0.03, heads at 0.27, records read at 1.10, swaps until 1.62 |
+| Log servers, 800 disks, real blocks | 3.11 | 4.54 | Indexed at 0.89, 2,600 records copied at 1.53, swaps until 3.63 |
+
+With 100 disks, reading 230 MB from three servers on one shared drive takes 0.8 s. With 800, the runs and swaps took 2.1 s, against
+0.75 s in the earlier build, which had ten times the records and 4,200 PUTs instead of 6,700. The cause is not known. The builds also
+differ in the hedging of small writes and in the entries of the index of held disks, and the simulation does not show it.
+
 ## Reading from servers
 
 A server reads any ranges in one request, so the first version read a few disks at a time, to decode them during the next read. That
