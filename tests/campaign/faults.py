@@ -85,6 +85,13 @@ class FaultInjector:
     def record_fault(self, kind, host, start, **fields):
         self.history.record("fault", kind=kind, host=host and host.name, start=start, **fields)
 
+    def start_commits(self, host: Host, duration: float) -> list:
+        """Makes the guests of host write and flush without a pause, and returns their sessions."""
+        sessions = [client.session for client in self.clients if client.session and client.session.host is host]
+        for session in sessions:
+            session.commit_end_time = get_time() + duration
+        return sessions
+
     def request_evacuation(self, host, generator, probability=0.5):
         for client in self.clients:
             if (
@@ -631,7 +638,12 @@ class FaultInjector:
                 for host in hosts
             ]
             host = generator.choices(hosts, disk_counts)[0]
+            # A negative control shows nothing unless the host has guests with recent flushes.
+            host = hosts[disk_counts.index(max(disk_counts))] if kind in NEGATIVE_CONTROLS else host
             host.is_faulted = True
+            if kind in NEGATIVE_CONTROLS:
+                self.start_commits(host, 3)
+                await asyncio.sleep(1)
             await self.inject_host_fault(kind, host, generator)
             host.is_faulted = False
 

@@ -62,13 +62,6 @@ class ServerFaultInjector(FaultInjector):
     def record_fault(self, kind: str, host: Host | None, start: float, **fields: Any) -> None:
         super().record_fault(kind, host, self.crash_times.pop(host, start), **fields)
 
-    def start_commits(self, host: Host, duration: float) -> list[Any]:
-        """Makes the guests of host write and flush without a pause, and returns their sessions."""
-        sessions = [client.session for client in self.clients if client.session and client.session.host is host]
-        for session in sessions:
-            session.commit_end_time = get_time() + duration
-        return sessions
-
     def choose_zones(self, generator: random.Random) -> list[list[LogServer]]:
         """Returns the servers of each zone, in a random order."""
         names = sorted({server.zone for server in self.servers})
