@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use az::SaturatingAs;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 use wakedisk_api::ForkRequest;
@@ -17,6 +18,8 @@ use crate::setup::{AwakeDisk, Setup, SetupArgs, collect_concurrently};
 use crate::start::source::{Ancestry, DATA_BLOCK_COUNT, SNAPSHOT_NAME, Source, connect_guest, sleep_guest};
 use crate::usage::{BYTES_PER_MIB, UsageSample};
 
+/// A host admits 64.
+const CONCURRENT_IMPORT_COUNT: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, clap::Args)]
@@ -215,7 +218,8 @@ pub async fn run(args: ChurnArgs) -> Result<Report> {
     let setup = Setup::start(&args.setup).await?;
     let (store, host_count) = (setup.get_cluster()?.store_access().connect()?, setup.get_host_count());
     let create_base = |index| Source::create(&setup, index % host_count, Ancestry::Unrelated, true);
-    let bases = collect_concurrently((0..args.bases as usize).map(create_base)).await?;
+    let bases =
+        stream::iter(0..args.bases as usize).map(create_base).buffered(CONCURRENT_IMPORT_COUNT).try_collect().await?;
     let ChurnArgs { rate, moved, retained, .. } = args;
     let mut report = Report::new(format!(
         "churn: {rate} lifetimes/s per host, {moved}% moved, {retained}% retained; {}",
