@@ -1,10 +1,11 @@
 //! What ends with time: the retention of soft-deleted disks, snapshots with an expiry, and abandoned creations.
 //!
-//! No wall clock decides a purge. Collectors measure for how long one version of the head stays current.
+//! No wall clock decides a purge. Collectors measure for how long a head has been deleted with the same retention.
 
 use std::time::Duration;
 
 use wakedisk_format::{DiskState, Head};
+use wakedisk_store::ETag;
 
 use super::{DiskOutcome, GcContext, PUT_COST};
 use crate::bucket::{ClaimOutcome, HeadStore, StoredHead};
@@ -54,9 +55,12 @@ impl GcContext<'_> {
         Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
     }
 
+    /// Maintenance swaps a retained head too, so its ETag would restart the timer. A head is soft-deleted only once, and a
+    /// collector of release 0.4.0 that deducts time changes `retention_millis`.
     fn has_retention_ended(self, stored: &StoredHead) -> bool {
-        let retention = Duration::from_millis(stored.head.retention_millis);
-        self.has_expired(&HeadStore::format_key(&stored.key), &stored.etag, retention)
+        let Head { id, deleted_at, retention_millis, .. } = stored.head;
+        let version = ETag(format!("{id}-{deleted_at}-{retention_millis}"));
+        self.has_expired(&HeadStore::format_key(&stored.key), &version, Duration::from_millis(retention_millis))
     }
 
     /// Cancels a claim that has made no progress for the grace period, or lets listings skip a redirect.

@@ -168,3 +168,20 @@ async fn expires_the_snapshot_of_a_disk_whose_head_still_names_a_recovered_log()
     sleep_seconds(150).await;
     assert_eq!(collector.engine.list_snapshots(&name).await.unwrap().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_of_a_retained_successor_does_not_restart_its_retention() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.gc.delete_retention = Duration::from_secs(300)).await;
+    let image = create_base(&host, "base").await;
+    host.create_fork("fork", "base", "base").await;
+    host.update_disk("fork", &image, [0]).await;
+    for name in ["base", "fork"] {
+        host.engine.soft_delete_disk(&parse_name(name)).await.unwrap();
+        sleep_seconds(100).await;
+    }
+    sleep_seconds(199).await;
+    assert!(host.get_metric("gc_moved_bytes") > 0.0 && cluster.count_objects("packs/") > 0);
+    sleep_seconds(60).await;
+    cluster.assert_no_data();
+}
