@@ -20,6 +20,8 @@ somebody may have deleted. A GET costs a twelfth of a PUT and has the same laten
 | **19 GETs** | **8.9, 8.9, 9.2, 9.4, 9.9** | 383 | 2,290 | 566 |
 | The lease, as a switch for bare metal. Not built: 0.3.0 had it | 5.9 | | | |
 
+Three later runs with 19 GETs, on another machine, took 9.4, 9.9 and 10.1 s, so the margin to 10 s is small.
+
 The fastest of n uniform requests takes 20 + 180 / (n + 1) ms: 34 ms for 12 and 29 for 19. The flushes with writes take 5.4 s of the
 rest. A switch would save 3.5 s more, but only for hosts that can rule out a stopped clock, and log servers save far more without that risk.
 
@@ -36,7 +38,7 @@ All reads go to one key, and a store's partition allows 5,500 GETs/s for all hos
 |---|---|---|---|
 | Serial, for 3 s | 47 / 145 | 28 / 64 | 611 |
 | Serial, once the burst is spent | 47 / 145 | 39 / 102 | 150 |
-| 1,000/s beside 1,000 flushes/s with writes | 71 / 132 | 59 / 122 | 135, until commits could overdraw |
+| 1,000/s beside 1,000 flushes/s with writes | 71 / 132 | 65 / 122 | 46 |
 
 Log stores keep their empty batch, which takes 10 ms. After 100 ms without an answer, the flush asks for a read too.
 

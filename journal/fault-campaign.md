@@ -539,3 +539,23 @@ errors.
   second appeared twice, at level WARN.
 - A host that starts during a store outage exits instead of waiting, so it needs a supervisor that restarts it.
 - A successful `sleep` proves durability only if the host still held the disk. Only a flush always does.
+
+## Log servers
+
+A host and a zone that fail at a random moment almost never leave a flush on only the lost server and one other. The campaign therefore learns
+of a kill 200 ms early, withholds the host's last batches from one or both other zones, empties or rolls back the first, and silences the third
+during the takeover. It starts a crash only once no log needs a group that the previous one damaged, since a second loss may rightly stall.
+
+One run of 4 minutes for each of five removed rules, with 3 hosts, 9 guests, `--latency 2ms..20ms --race-percent 30`, on a very busy machine:
+
+| Change | Losses of a zone with a host | Result |
+|---|---|---|
+| None | 0 | No violation in 60,000 flushes |
+| A takeover needs one continuous member | 1 | **Caught:** `LostFlush`, 77 violations |
+| A fence does not stop appends and checks | 1 | **Caught:** `ZombieFlush` |
+| A batch counts at one member | 2 | Missed |
+| A member without the stream counts as continuous | 0 | Missed |
+| A restarted member counts as continuous | 1, without a rollback | Missed |
+
+Each miss needs one particular crash of the eight, and a run reached only about half of them, because of the wait between crashes. Longer
+runs were not tried. These rules rest on the model and on the engine's tests.

@@ -24,6 +24,8 @@ reads one connection is the serial stage, and it took those faults.
 | A delay of 10 ms | 799, 805, 831 | 565 to 583 |
 | **1,000 ms, and a thread that purges every 10 ms while RSS exceeds 1.5 times `--memory-limit`** | **982, 1,031, 1,195** | 676 to 771 |
 
+On an idle machine the last row gave 1,499, 1,509 and 1,557 MB/s. Release 0.3.0 did not run there.
+
 | Not built | Why |
 |---|---|
 | The long delay alone | It reopens K22 |
