@@ -83,5 +83,5 @@ for 40 s, each host collected 25.1 purges a second with default settings.
 forks until it reaches its 256 MiB: with `--page-cache-size=2M`, one host stayed between 333 and 360 MiB during its last 15,000 lifetimes. No run was long
 enough to fill the default cache.
 
-A test counts the requests of an idle host with 20 awake forks, default intervals and an audit that always has work, and requires
-less than $2 a month. By computation, 800 idle awake forks add a LIST and a GET a day each, or $0.13.
+An idle host with 800 awake and 7,200 sleeping forks sent requests worth $1.34 a month on S3, apart from those for logs and heartbeats. That is
+`collection_cost::idle_host_spends_less_than_two_dollars_a_month` at this size, counted over a simulated day, with the default intervals of the queue and the audit.
