@@ -66,6 +66,9 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
                 false => is_complete = false,
             }
         }
+        if let Some(backup) = &daemon.backup {
+            backup.wait_for_jobs().await;
+        }
         // Usually the search that overlapped the sleeps has found only their disks, and need not be repeated.
         is_complete &= earlier_search?.disks.iter().all(|info| slept_names.contains(&info.name));
         if !is_complete {
