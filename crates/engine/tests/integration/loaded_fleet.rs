@@ -185,6 +185,7 @@ async fn generate_flushes(disks: Vec<Arc<Disk>>, random: Random, activity: Arc<M
 }
 
 pub struct LoadedFleet {
+    pub seed: u64,
     pub cluster: Cluster,
     pub hosts: Vec<Host>,
     limit: Arc<Mutex<WriteLimit>>,
@@ -196,7 +197,14 @@ impl LoadedFleet {
     pub fn new() -> Self {
         let limit = WriteLimit { conditions: Conditions::default(), balance: 0.0, refilled_at: Instant::now() };
         let limit = Arc::new(Mutex::new(limit));
-        Self { cluster: Cluster::default(), hosts: Vec::new(), limit, activities: Vec::new(), loads: Vec::new() }
+        Self {
+            seed: get_seed(),
+            cluster: Cluster::default(),
+            hosts: Vec::new(),
+            limit,
+            activities: Vec::new(),
+            loads: Vec::new(),
+        }
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
@@ -210,7 +218,7 @@ impl LoadedFleet {
 
     pub async fn add_loaded_host(&mut self) {
         let (index, activity) =
-            (get_seed() * MAX_HOST_COUNT + self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
+            (self.seed * MAX_HOST_COUNT + self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
         let wrap_connection = |connection: Arc<Connection>| -> Arc<dyn Backend> {
             connection.set_latency(0..1);
             let (random, limit) = (Random::new(2 * index), self.limit.clone());

@@ -92,10 +92,13 @@ async fn half_of_the_put_budget_at_most_doubles_the_p99() {
     assert!(p99 <= 2 * 190 && slot_count < 600, "p99={p99} slot_count={slot_count}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
+/// Returns the p99 of flushes in milliseconds while a backlog of deletions drains.
+async fn drain_backlog_of_brief_throttling(seed_offset: u64) -> u128 {
     let conditions = Conditions { write_rate: Some(300.0), ..Conditions::default() };
-    let fleet = start_loaded_host(conditions).await;
+    let mut fleet = LoadedFleet::new();
+    fleet.seed += seed_offset;
+    fleet.add_loaded_host().await;
+    fleet.set_conditions(conditions);
     sleep_seconds(20).await;
     fleet.set_conditions(Conditions { are_deletes_throttled: true, ..conditions });
     sleep_seconds(20).await;
@@ -104,7 +107,19 @@ async fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
     let p99 = fleet.measure_activity(40).await[0].get_latency_milliseconds(0.99);
     // Without throttling, the log has up to 2,100 slots.
     let slot_count = fleet.cluster.count_objects("logs/");
-    assert!(p99 <= 250 && slot_count < 2300, "p99={p99} slot_count={slot_count}");
+    assert!(slot_count < 2300, "seed_offset={seed_offset} slot_count={slot_count}");
+    p99
+}
+
+/// The p99 of a single seed varies by a quarter, so the bound is on the mean of five.
+#[test]
+fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
+    let run_seed = |seed_offset| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(drain_backlog_of_brief_throttling(seed_offset))
+    };
+    let p99s = [0, 1, 2, 3, 4].map(run_seed);
+    assert!(p99s.iter().sum::<u128>() / 5 <= 230, "p99s={p99s:?}");
 }
 
 #[tokio::test(start_paused = true)]
