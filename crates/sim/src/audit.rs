@@ -123,7 +123,13 @@ pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
             }
         };
         let Some(error) = error else { return };
-        if may_wait && matches!(error.downcast_ref(), Some(EngineError::LogUnavailable(_))) {
+        // A restarted server does not show that a batch whose only copy is corrupt was never acknowledged.
+        let is_unproven = match error.downcast_ref() {
+            Some(EngineError::LogUnavailable(_)) => true,
+            Some(EngineError::Damaged(message)) => message.starts_with("flushed data of disk"),
+            _ => false,
+        };
+        if may_wait && is_unproven {
             return task_world.recorder.record_event("oracle.takeover_waited", &record.name);
         }
         let is_damage_reported = matches!(error.downcast_ref(), Some(EngineError::Damaged(_)))
