@@ -24,6 +24,8 @@ GC_INTERVAL = 5
 COLLECTION_TIMEOUT = 6 * GC_INTERVAL
 RETENTION = 60
 PUT_DELAY = 12
+# A host examines the object of a late copy after one interval. A PUT that is later than that is left to the audit.
+LATE_PUT_GC_INTERVAL = 20
 
 
 async def write_disk(host: Host, name: str, length: int = 1 << 16) -> None:
@@ -260,7 +262,8 @@ CASES = {
 
 async def run_case(name: str, has_trigger: bool, output_directory: str) -> Any:
     is_upgrade = CASES[name] in (finalize_many_disks, finalize_without_old_hosts)
-    flags = [] if is_upgrade else [f"--gc-interval={GC_INTERVAL}s", f"--delete-retention={RETENTION}s"]
+    gc_interval = LATE_PUT_GC_INTERVAL if name.startswith("delay_") else GC_INTERVAL
+    flags = [] if is_upgrade else [f"--gc-interval={gc_interval}s", f"--delete-retention={RETENTION}s"]
     async with run_cluster(f"{output_directory}/{name}", 2, flags, is_upgrade) as cluster:
         return await CASES[name](cluster, has_trigger)
 
