@@ -58,3 +58,13 @@ With 12 neighbors, zones matter little when a third is lost: all 12 are lost wit
 **A wrong guess.** Twelve watchers seemed harmless, since only one claim wins. But each claimant lists the 32 lanes beside its swap, and the losers cancel those
 requests, which closes their connections. At 300 hosts, on a machine that was also compiling, that exhausted the local ports, and no wake finished in a minute. A watcher now
 waits one check for each nearer one. In `bench zone-loss`, a survivor's LISTs in the 10 s after the loss fell from 5.9 a second (30 hosts) to 3.3 (60 hosts); 0.4.0 sent 3.9 at 30.
+
+| `bench zone-loss`, one run each | First read, p50 / last, s | A survivor's GETs and LISTs a second afterwards | Its flush p99 before; after, ms | Live hosts taken over |
+|---|---|---|---|---|
+| 60 hosts, busy machine | 5.3 / 6.0 | 37, 3.3 | 139; 149 | 0 |
+| 120 hosts, idle machine, a later build with hedged listings and claims | 6.1 / 6.6 | 55, 8.8 | 145; 377 | 0 |
+| 300 hosts, the same | **Did not finish in 110 s**, at a load average of 1,100 | | | |
+
+So the target of 10 s at 300 hosts is missed, and the two rows are of different builds, so they do not show that a survivor's rate is constant. At 120 hosts the one `dev-store` already ran
+out of its 20,000 descriptors: a takeover opens hundreds of connections at once, and each hedge that loses closes one. That is the likely cause at 300, but was not
+confirmed. The next step is to count a takeover's connections, or to shard the store.
