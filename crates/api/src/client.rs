@@ -198,11 +198,11 @@ impl Client {
 
     /// Succeeds too if the disk exists with the same size.
     pub async fn create_disk(&self, name: &str, size: u64) -> Result<Creation, ApiError> {
-        self.create_labelled_disk(name, size, Labels::new()).await
+        self.create_disk_with(name, &CreateRequest { size, labels: Labels::new(), tenant: None }).await
     }
 
-    pub async fn create_labelled_disk(&self, name: &str, size: u64, labels: Labels) -> Result<Creation, ApiError> {
-        self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(&CreateRequest { size, labels })).await
+    pub async fn create_disk_with(&self, name: &str, request: &CreateRequest) -> Result<Creation, ApiError> {
+        self.send_request(self.build_disk_request(Method::PUT, name, "")?.json(request)).await
     }
 
     /// Returns the existing attachment if the disk is already awake on the selected host.

@@ -36,6 +36,8 @@ pub enum ErrorKind {
     UnflushedWrites,
     /// The disk's last flushes are in log stores that do not answer. Retry once they do.
     LogUnavailable,
+    /// The key of the disk's tenant is missing, disabled or destroyed. Nothing is lost: retry once it is back.
+    KeyUnavailable,
     /// A stored object is missing or fails its checksum.
     Damaged,
     /// A newer release wrote an object that the request needs. Retry on an upgraded host.
@@ -76,7 +78,7 @@ impl ErrorKind {
             Self::Damaged | Self::Internal => 500,
             Self::UnsupportedFormat => 501,
             Self::HostUnreachable | Self::PeerRefused | Self::Store | Self::StoreInconsistent => 502,
-            Self::HostUnavailable | Self::LogUnavailable => 503,
+            Self::HostUnavailable | Self::LogUnavailable | Self::KeyUnavailable => 503,
             Self::Timeout => 504,
         }
     }

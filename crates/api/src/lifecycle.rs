@@ -60,6 +60,9 @@ pub struct ForkRequest {
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
+    /// By default, the parent's. Another requires a parent without a tenant, or with a shared one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     /// Also wakes the disk, like a request with this body, which must not have `force`. If only the wake fails, the disk
     /// exists, and the request can be repeated.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -68,7 +71,7 @@ pub struct ForkRequest {
 
 impl ForkRequest {
     pub fn new(name: &str) -> Self {
-        Self { name: name.to_owned(), labels: Labels::new(), wake: None }
+        Self { name: name.to_owned(), labels: Labels::new(), tenant: None, wake: None }
     }
 }
 

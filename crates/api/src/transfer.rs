@@ -19,6 +19,9 @@ pub type DataExtent = (u64, Bytes);
 pub struct ImportRequest {
     pub name: String,
     pub size: u64,
+    /// The tenant whose key encrypts the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -92,8 +95,11 @@ pub fn decode_extents(mut body: Bytes) -> Result<Vec<DataExtent>, ApiError> {
 
 impl Client {
     pub async fn begin_import(&self, name: &str, size: u64) -> Result<ImageImport, ApiError> {
-        let request = ImportRequest { name: name.to_owned(), size };
-        self.send_request(self.build_request(Method::POST, "/v1/imports").json(&request)).await
+        self.begin_import_with(&ImportRequest { name: name.to_owned(), size, tenant: None }).await
+    }
+
+    pub async fn begin_import_with(&self, request: &ImportRequest) -> Result<ImageImport, ApiError> {
+        self.send_request(self.build_request(Method::POST, "/v1/imports").json(request)).await
     }
 
     /// Uploads the result of [`encode_extents`]. An empty one only keeps the import alive.

@@ -70,6 +70,8 @@ pub struct Disk {
     #[serde(default)]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
+    /// The tenant whose key encrypts the disk. Null for a plaintext disk.
+    pub tenant: Option<String>,
     /// Null unless the disk is a fork.
     pub parent: Option<Parent>,
     /// The last host to have released the disk. Null if there is none, or if it ran a release before 0.3.0.
@@ -201,6 +203,9 @@ pub struct CreateRequest {
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
+    /// The tenant whose key encrypts the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]

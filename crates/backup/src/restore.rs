@@ -37,6 +37,7 @@ fn build_fork(record: &BackupRecord, point: &Point, name: &DiskName) -> Result<F
         parent_name: replica.name.clone(),
         snapshot_name: Some(replica.contents[&point.content_key].snapshot.clone()),
         labels: point.labels.clone(),
+        tenant: None,
         inherited_snapshots: record.iter_snapshots(point).map(inherit_snapshot).collect(),
     })
 }

@@ -280,7 +280,7 @@ impl Engine {
 
         let manager = Arc::new_cyclic(|this| DiskManager {
             catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone()),
-            creator: HeadCreator::new(environment.clone(), heads.clone(), collector.clone()),
+            creator: HeadCreator::new(environment.clone(), gate.clone(), heads.clone(), collector.clone()),
             config,
             environment: environment.clone(),
             supervisor: supervisor.clone(),

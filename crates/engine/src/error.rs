@@ -45,6 +45,9 @@ pub enum EngineError {
     /// Too few log stores answer for a takeover. Nothing is known to be lost, so the operation may succeed later.
     #[error("{0}")]
     LogUnavailable(String),
+    /// A tenant's key is missing, disabled or destroyed. That is no damage, so it justifies discarding nothing.
+    #[error("{0}")]
+    KeyUnavailable(String),
     /// An object is missing or fails verification.
     #[error("{0}")]
     Damaged(String),

@@ -28,9 +28,10 @@ pub use error::{EngineError, HolderInfo};
 pub use fsck::{Fsck, FsckFindings, FsckOptions, FsckPart, FsckReport};
 pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
-    Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage, DiskUsage,
-    FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport, Import, InheritedSnapshot,
-    MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState, WakeMode, check_labels,
+    Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage,
+    DiskSpecification, DiskUsage, FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport,
+    Import, InheritedSnapshot, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState,
+    WakeMode, check_labels,
 };
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
@@ -39,5 +40,5 @@ pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
     AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId,
-    LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SnapshotName,
+    LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SnapshotName, TenantName,
 };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::section::{append_section, decode_section};
 use crate::{
     AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, LogId, ManifestRef, PackPosition,
-    PagedSnapshots, PinId, SnapshotId, SnapshotName, decode_object, encode_finalized_object, encode_object,
+    PagedSnapshots, PinId, SnapshotId, SnapshotName, TenantName, decode_object, encode_finalized_object, encode_object,
     is_finalized_object,
 };
 
@@ -175,6 +175,12 @@ impl ContentId {
     }
 }
 
+/// The tenant of a disk. It never changes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DiskTenant {
+    pub name: TenantName,
+}
+
 pub type Labels = BTreeMap<String, String>;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -236,6 +242,8 @@ pub struct Head {
     pub has_never_had_snapshot: bool,
     /// The number of ancestors, as far as this release has forked them. It only schedules compaction.
     pub fork_depth: u64,
+    /// Only a head of [`FINALIZED_VERSION`] has one, since release 0.4.0 would drop it.
+    pub tenant: Option<DiskTenant>,
 }
 
 impl Head {
@@ -276,12 +284,17 @@ impl Head {
             reservation: None,
             has_never_had_snapshot: false,
             fork_depth: 0,
+            tenant: None,
         }
     }
 
     /// Returns the last version of a deleted disk's head, which has no packs, snapshots or pin left.
     pub fn new_final_tombstone(id: DiskId) -> Self {
         Self { state: DiskState::Deleted, watermark: PackPosition::MAX, ..Self::new(id, 0) }
+    }
+
+    pub fn get_tenant_name(&self) -> Option<&TenantName> {
+        self.tenant.as_ref().map(|tenant| &tenant.name)
     }
 
     pub fn is_final_tombstone(&self) -> bool {

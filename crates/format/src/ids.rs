@@ -65,6 +65,8 @@ impl fmt::Display for DiskName {
 
 /// Snapshot names follow the rules of disk names.
 pub type SnapshotName = DiskName;
+/// Tenant names follow the rules of disk names, and are never used again.
+pub type TenantName = DiskName;
 
 /// Addresses a head. A name gets its next incarnation when it is created again after a delete.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

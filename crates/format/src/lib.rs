@@ -37,14 +37,14 @@ pub use gc_queue::{
     GC_AUDIT_KEY, GC_CLOCK_KEY, GC_QUEUE_PREFIX, GcAudit, GcBatch, GcBatchKey, GcClock, GcEntry, GcScan, GcTimer,
 };
 pub use head::{
-    ContentId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason, Reservation,
-    Snapshot, Successor,
+    ContentId, DiskState, DiskTenant, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason,
+    Reservation, Snapshot, Successor,
 };
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, BucketId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId,
-    SnapshotName, StreamIncarnation,
+    SnapshotName, StreamIncarnation, TenantName,
 };
 pub use invariants::Invariants;
 pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};

@@ -57,7 +57,14 @@ macro_rules! define_object {
     };
 }
 
-define_object!(Head, version = 3, schema::HeadMessage, format1::parse_head, max_version = FINALIZED_VERSION);
+define_object!(
+    Head,
+    version = 3,
+    schema::HeadMessage,
+    format1::parse_head,
+    max_version = FINALIZED_VERSION,
+    get_head_version
+);
 define_object!(Pin, version = 3, schema::PinMessage, format1::parse_pin, max_version = FINALIZED_VERSION);
 define_object!(
     LogDescriptor,
@@ -85,6 +92,10 @@ define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_form
 define_object!(CheckpointTable, version = 3, schema::CheckpointTableMessage, refuse_format_1);
 define_object!(SnapshotPage, version = 3, schema::SnapshotPageMessage, refuse_format_1);
 define_object!(SnapshotDirectory, version = 3, schema::SnapshotDirectoryMessage, refuse_format_1);
+
+fn get_head_version(head: &Head) -> u8 {
+    if head.tenant.is_some() { FINALIZED_VERSION } else { Head::VERSION }
+}
 
 fn get_descriptor_version(descriptor: &LogDescriptor) -> u8 {
     if descriptor.features.contains(Features::WRITES_FORMAT_5) { FINALIZED_VERSION } else { LogDescriptor::VERSION }

@@ -75,6 +75,7 @@ impl From<EngineError> for HostError {
             EngineError::PeerRefused(_) => ErrorKind::PeerRefused,
             _ if error.is_store_inconsistent() => ErrorKind::StoreInconsistent,
             EngineError::LogUnavailable(_) => ErrorKind::LogUnavailable,
+            EngineError::KeyUnavailable(_) => ErrorKind::KeyUnavailable,
             EngineError::Damaged(_) => ErrorKind::Damaged,
             EngineError::UnsupportedFormat(_) => ErrorKind::UnsupportedFormat,
             EngineError::Expired => ErrorKind::Timeout,

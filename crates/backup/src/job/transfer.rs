@@ -7,7 +7,7 @@ use futures::future::{OptionFuture, join_all};
 use wakedisk_api::{ErrorKind, ExportRequest, ImageExport, Labels, Snapshot};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{
-    ContentVersion, Disk, DiskInfo, DiskName, EngineError, ForkSpecification, SnapshotName, WakeMode,
+    ContentVersion, Disk, DiskInfo, DiskName, DiskSpecification, EngineError, ForkSpecification, SnapshotName, WakeMode,
 };
 use wakedisk_format::BackupKey;
 
@@ -148,7 +148,7 @@ impl Job<'_> {
                 result => return Ok(result?.disk),
             }
         }
-        Ok(engine.create_labelled_disk(&name, size, labels).await?.disk)
+        Ok(engine.create_disk_with(&name, DiskSpecification { size, labels, tenant: None }).await?.disk)
     }
 
     async fn add_replica(&mut self) -> Result<DiskName> {

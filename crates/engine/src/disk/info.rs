@@ -1,6 +1,6 @@
 //! The description of a disk, awake or asleep.
 
-use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, Labels, LastHolder, SnapshotName};
+use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, Labels, LastHolder, SnapshotName, TenantName};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::bucket::{ContentVersion, StoredHead};
@@ -33,6 +33,7 @@ pub struct DiskInfo {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskDetails {
     pub labels: Labels,
+    pub tenant: Option<TenantName>,
     pub last_holder: Option<LastHolder>,
     /// The `last_holder` of a sleeping disk, if it was taken over and nothing has ended its attachment since.
     pub interrupted_holder: Option<LastHolder>,
@@ -77,6 +78,7 @@ impl From<&Head> for DiskDetails {
         let slept_attachment_id = (head.is_resumable && interrupted_holder.is_none()).then_some(head.attachment_id);
         Self {
             labels: head.labels.clone(),
+            tenant: head.get_tenant_name().cloned(),
             last_holder: head.last_holder.clone(),
             interrupted_holder,
             is_quiesced: head.is_quiesced,

@@ -30,7 +30,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
-use wakedisk_format::{AttachmentId, ContentId, DiskId, DiskKey, DiskName, InheritedContent, PackId, PackPosition};
+use wakedisk_format::{
+    AttachmentId, ContentId, DiskId, DiskKey, DiskName, DiskTenant, InheritedContent, PackId, PackPosition,
+};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use self::checkpointer::Checkpointer;
@@ -88,6 +90,7 @@ pub struct Disk {
     services: Arc<DiskServices>,
     key: DiskKey,
     id: DiskId,
+    tenant: Option<DiskTenant>,
     attachment_id: AttachmentId,
     created_at: u64,
     opened_at: Instant,
@@ -127,6 +130,7 @@ impl Disk {
             this: this.clone(),
             key: stored.key.clone(),
             id: head.id,
+            tenant: head.tenant.clone(),
             attachment_id: head.attachment_id,
             created_at: head.created_at,
             opened_at: Instant::now(),
@@ -173,6 +177,10 @@ impl Disk {
 
     pub fn id(&self) -> DiskId {
         self.id
+    }
+
+    pub fn tenant(&self) -> Option<&DiskTenant> {
+        self.tenant.as_ref()
     }
 
     pub fn attachment_id(&self) -> AttachmentId {

@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, Head, Labels, MAX_DISK_SIZE};
+use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MAX_DISK_SIZE, TenantName};
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
-use crate::bucket::{HeadStore, StoredHead};
+use crate::bucket::{FormatGate, HeadStore, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::gc::Collector;
@@ -42,6 +42,15 @@ pub(super) fn restore_first_version(mut stored: StoredHead, first_version: Head)
     stored
 }
 
+/// An empty disk to create.
+#[derive(Debug, Clone)]
+pub struct DiskSpecification {
+    pub size: u64,
+    /// An existing disk keeps its labels.
+    pub labels: Labels,
+    pub tenant: Option<TenantName>,
+}
+
 /// The result of a request that creates a disk unless it exists.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Creation {
@@ -66,6 +75,7 @@ pub(super) enum NameClaim<'a> {
 /// repeated.
 pub(crate) struct HeadCreator {
     environment: Arc<dyn Environment>,
+    gate: Arc<FormatGate>,
     heads: Arc<HeadStore>,
     collector: Arc<Collector>,
     /// Keeps this host's creations, forks and undeletes of one name from cancelling one another. Taken before a disk's name lock.
@@ -73,8 +83,29 @@ pub(crate) struct HeadCreator {
 }
 
 impl HeadCreator {
-    pub fn new(environment: Arc<dyn Environment>, heads: Arc<HeadStore>, collector: Arc<Collector>) -> Self {
-        Self { environment, heads, collector, reservation_locks: NameLocks::default() }
+    pub fn new(
+        environment: Arc<dyn Environment>,
+        gate: Arc<FormatGate>,
+        heads: Arc<HeadStore>,
+        collector: Arc<Collector>,
+    ) -> Self {
+        Self { environment, gate, heads, collector, reservation_locks: NameLocks::default() }
+    }
+
+    /// Returns the tenant of a new disk for which `name` was requested. `parent` is that of the disk that it forks.
+    pub(super) async fn resolve_tenant(
+        &self,
+        name: Option<&TenantName>,
+        parent: Option<&DiskTenant>,
+    ) -> Result<Option<DiskTenant>> {
+        let Some(name) = name else { return Ok(parent.cloned()) };
+        self.gate.require_finalized("a disk with a tenant").await?;
+        if parent.is_some_and(|parent| parent.name != *name) {
+            return Err(EngineError::Conflict(format!(
+                "a fork for tenant {name} cannot start from another tenant's disk"
+            )));
+        }
+        Ok(Some(DiskTenant { name: name.clone() }))
     }
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {
@@ -105,9 +136,11 @@ impl HeadCreator {
 
     /// Reserves `name`, and commits an empty disk once the index has it. Returns its first live version, which
     /// only describes the disk, or else the live head that has the name; and whether the disk is new.
-    async fn create_live_head(&self, name: &DiskName, size: u64, labels: Labels) -> Result<(StoredHead, bool)> {
+    async fn create_live_head(&self, name: &DiskName, specification: &DiskSpecification) -> Result<(StoredHead, bool)> {
+        let DiskSpecification { size, labels, tenant } = specification;
+        let tenant = run_until_request_end(self.resolve_tenant(tenant.as_ref(), None)).await??;
         let _guard = run_until_request_end(self.reservation_locks.lock_name(name)).await?;
-        let build_reservation = || protocol::head::reserve_fork(self.build_empty_head(size));
+        let build_reservation = || protocol::head::reserve_fork(self.build_empty_head(*size));
         let attempt = || async {
             check_request_scope(&*self.environment)?;
             let first = self.reserve_unused_name(name, build_reservation()).await?;
@@ -122,6 +155,7 @@ impl HeadCreator {
             let mut head = stored.head.clone();
             protocol::head::commit_empty_disk(&mut head);
             protocol::head::set_labels(&mut head, labels.clone());
+            protocol::head::set_tenant(&mut head, tenant.clone());
             let current = self.heads.swap_head(Class::Control.into(), &stored, head.clone()).await?.into_current();
             let is_committed = current.head.id == head.id && !current.head.was_never_live;
             Ok(is_committed.then(|| (restore_first_version(current, head), true)))
@@ -200,17 +234,19 @@ impl HeadCreator {
 impl DiskManager {
     /// Creates an empty disk, or returns the existing one if it has the same size.
     pub async fn create_disk(&self, name: &DiskName, size: u64) -> Result<Creation> {
-        self.create_labelled_disk(name, size, Labels::new()).await
+        self.create_disk_with(name, DiskSpecification { size, labels: Labels::new(), tenant: None }).await
     }
 
-    /// Like [`Self::create_disk`]. An existing disk keeps its labels.
-    pub async fn create_labelled_disk(&self, name: &DiskName, size: u64, labels: Labels) -> Result<Creation> {
-        check_disk_size(size)?;
-        check_labels(&labels)?;
-        let (stored, is_new) = self.creator.create_live_head(name, size, labels).await?;
+    /// Like [`Self::create_disk`]. An existing disk must also have the same tenant.
+    pub async fn create_disk_with(&self, name: &DiskName, specification: DiskSpecification) -> Result<Creation> {
+        check_disk_size(specification.size)?;
+        check_labels(&specification.labels)?;
+        let (stored, is_new) = self.creator.create_live_head(name, &specification).await?;
         if is_new {
             return Ok(Creation { disk: DiskInfo::from(&stored), already_existed: false });
-        } else if stored.head.size != size {
+        } else if stored.head.get_tenant_name() != specification.tenant.as_ref() {
+            return Err(EngineError::AlreadyExists(format!("disk {name} already exists with another tenant")));
+        } else if stored.head.size != specification.size {
             let message = format!("disk {name} already exists with a size of {} bytes", stored.head.size);
             return Err(EngineError::AlreadyExists(message));
         }

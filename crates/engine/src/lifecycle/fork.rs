@@ -11,7 +11,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use wakedisk_block::SECTOR_SIZE;
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, Head, Labels, ManifestRef, Parent, Pin, PinId, Snapshot, SnapshotName,
+    DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, ManifestRef, Parent, Pin, PinId, Snapshot, SnapshotName,
+    TenantName,
 };
 use wakedisk_store::Class;
 
@@ -37,6 +38,8 @@ pub struct ForkSpecification {
     pub snapshot_name: Option<SnapshotName>,
     /// An existing disk keeps its labels.
     pub labels: Labels,
+    /// `None` selects the parent's. Another requires a parent without a tenant, or with a shared one.
+    pub tenant: Option<TenantName>,
     /// Oldest first. An existing disk keeps its own.
     pub inherited_snapshots: Vec<InheritedSnapshot>,
 }
@@ -45,7 +48,7 @@ impl ForkSpecification {
     /// Specifies a fork without labels or snapshots.
     pub fn new(name: &DiskName, parent_name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Self {
         let (name, parent_name, snapshot_name) = (name.clone(), parent_name.clone(), snapshot_name.cloned());
-        Self { name, parent_name, snapshot_name, labels: Labels::new(), inherited_snapshots: Vec::new() }
+        Self { name, parent_name, snapshot_name, labels: Labels::new(), tenant: None, inherited_snapshots: Vec::new() }
     }
 }
 
@@ -101,6 +104,8 @@ struct ForkCreation {
 
 struct Source {
     parent: Parent,
+    /// That of the fork.
+    tenant: Option<DiskTenant>,
     /// Of a named snapshot. It is not confirmed, so it is only prefetched.
     manifest: Option<ManifestRef>,
 }
@@ -147,7 +152,7 @@ impl ForkCreation {
         if stored.head.state != DiskState::Creating {
             return Ok(None);
         }
-        let Source { parent, manifest } = source;
+        let Source { parent, tenant, manifest } = source;
         let prefetch = manifest
             .filter(|_| self.is_woken)
             .map(|manifest| Opening::start_prefetch(&self.manager, stored.head.id, &manifest));
@@ -160,7 +165,10 @@ impl ForkCreation {
             check_request_scope(&*self.manager.environment).map(|()| head)
         };
         match run_until_request_end(prepare_commit.boxed()).await.flatten() {
-            Ok(Some(head)) => self.commit_fork(&stored, head, pin, prefetch).boxed().await,
+            Ok(Some(mut head)) => {
+                protocol::head::set_tenant(&mut head, tenant);
+                self.commit_fork(&stored, head, pin, prefetch).boxed().await
+            }
             result => {
                 let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(&parent, pin));
                 cancellation.and(result).map(|_| None)
@@ -186,14 +194,15 @@ impl ForkCreation {
         let reserve_name = self.manager.creator.reserve_unused_name(name, self.build_reservation());
         let Some(snapshot_name) = snapshot_name else {
             // A request that must be forwarded to the parent's holder leaves the name unused.
-            return Ok((Source { parent: self.resolve_current_parent().await?, manifest: None }, reserve_name.await?));
+            return Ok((self.resolve_current_source().await?, reserve_name.await?));
         };
         let read_parent = async {
             let StoredHead { key, head, .. } =
                 self.manager.read_snapshot_source(parent_name, Some(snapshot_name)).await?;
             let Snapshot { id: snapshot_id, manifest, .. } = get_snapshot(parent_name, &head, snapshot_name)?.clone();
             preload_index(&self.manager.prefetcher, &manifest);
-            Ok(Source { parent: Parent { key, disk_id: head.id, snapshot_id }, manifest: Some(manifest) })
+            let tenant = self.resolve_tenant(head.tenant.as_ref()).await?;
+            Ok(Source { parent: Parent { key, disk_id: head.id, snapshot_id }, tenant, manifest: Some(manifest) })
         };
         match futures::join!(read_parent, reserve_name) {
             (Err(error), Ok(Some(reservation))) => {
@@ -203,21 +212,27 @@ impl ForkCreation {
         }
     }
 
+    async fn resolve_tenant(&self, parent: Option<&DiskTenant>) -> Result<Option<DiskTenant>> {
+        run_until_request_end(self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), parent)).await?
+    }
+
     /// Returns the parent with the id of a snapshot that it does not have yet.
-    async fn resolve_current_parent(&self) -> Result<Parent> {
+    async fn resolve_current_source(&self) -> Result<Source> {
         let (manager, parent_name) = (&self.manager, &self.specification.parent_name);
-        let identify_disk = |disk: Arc<Disk>| (disk.key().clone(), disk.id());
+        let identify_disk = |disk: Arc<Disk>| (disk.key().clone(), disk.id(), disk.tenant().cloned());
         let read_parent = async move |manager: Arc<DiskManager>, name| match manager.get_open_disk(&name) {
             Some(disk) => Ok(identify_disk(disk)),
             None => {
-                manager.ensure_released(&name, RequireWrites.into()).await.map(|stored| (stored.key, stored.head.id))
+                let StoredHead { key, head, .. } = manager.ensure_released(&name, RequireWrites.into()).await?;
+                Ok((key, head.id, head.tenant))
             }
         };
-        let (key, disk_id) = match manager.get_open_disk(parent_name) {
+        let (key, disk_id, parent_tenant) = match manager.get_open_disk(parent_name) {
             Some(disk) => identify_disk(disk),
             None => manager.try_run_exclusively(parent_name, read_parent).await?,
         };
-        Ok(Parent { key, disk_id, snapshot_id: manager.environment.generate_id() })
+        let parent = Parent { key, disk_id, snapshot_id: manager.environment.generate_id() };
+        Ok(Source { parent, tenant: self.resolve_tenant(parent_tenant.as_ref()).await?, manifest: None })
     }
 
     /// Creates `pin`, and returns the live version of `reservation`, or `None` if the attempt must be repeated.
@@ -317,13 +332,17 @@ impl ForkCreation {
         self.manager.try_run_exclusively(&self.specification.name, commit).await
     }
 
+    fn has_requested_tenant(&self, head: &Head) -> bool {
+        self.specification.tenant.as_ref().is_none_or(|name| head.get_tenant_name() == Some(name))
+    }
+
     /// Fails unless the live head `stored` is a fork of `parent` that the same request has created.
     fn accept_existing_disk(&self, stored: StoredHead, parent: &Parent) -> Result<Fork> {
         let is_same_fork = stored.head.parent.as_ref().is_some_and(|other| match self.specification.snapshot_name {
             Some(_) => other.snapshot_id == parent.snapshot_id,
             None => other.disk_id == parent.disk_id && is_fork_of_current_content(&stored.head),
         });
-        match is_same_fork {
+        match is_same_fork && self.has_requested_tenant(&stored.head) {
             true => Ok(Fork { stored, already_existed: true, disk: None }),
             false => Err(EngineError::AlreadyExists(format!("disk {} already exists", stored.key.name))),
         }
@@ -343,6 +362,7 @@ impl ForkCreation {
             let is_same_parent =
                 |parent: &Parent| parent.key.name == *parent_name && parent_id.is_none_or(|id| id == parent.disk_id);
             head.state == DiskState::Live
+                && self.has_requested_tenant(head)
                 && head.parent.as_ref().is_some_and(is_same_parent)
                 && match snapshot_name {
                     Some(_) => head.parent_snapshot_name == *snapshot_name,

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
-use wakedisk_format::{BLOCK_SIZE, DiskId, DiskName, DiskState, GcEntry, Head, ManifestRef, PackId, PackPosition};
+use wakedisk_format::{
+    BLOCK_SIZE, DiskId, DiskName, DiskState, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
+};
 use wakedisk_store::{Class, Requester};
 
 use super::create::check_disk_size;
@@ -51,8 +53,13 @@ pub struct Import {
 impl DiskManager {
     /// Starts importing a disk of `size` bytes. An unfinished import of the same name is cancelled.
     pub async fn begin_import(&self, name: &DiskName, size: u64) -> Result<Import> {
+        self.begin_tenant_import(name, size, None).await
+    }
+
+    pub async fn begin_tenant_import(&self, name: &DiskName, size: u64, tenant: Option<&TenantName>) -> Result<Import> {
         check_disk_size(size)?;
-        let head = protocol::head::begin_import(self.creator.build_empty_head(size));
+        let tenant = self.creator.resolve_tenant(tenant, None).await?;
+        let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant);
         let id = head.id;
         let stored = self.creator.claim_name(name, head).await?;
         if stored.head.id != id {
@@ -88,6 +95,10 @@ impl Import {
 
     pub fn get_disk_name(&self) -> &DiskName {
         &self.name
+    }
+
+    pub fn get_tenant_name(&self) -> Option<&TenantName> {
+        self.info.details.tenant.as_ref()
     }
 
     /// Uploads `extents`, pairs of a byte offset and data, as one pack. They must be in ascending order, and consist

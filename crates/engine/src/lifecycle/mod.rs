@@ -30,8 +30,8 @@ use wakedisk_format::DiskName;
 use wakedisk_store::{Class, Environment, Store};
 
 pub use self::catalog::{Catalog, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskPage};
-pub use self::create::Creation;
 pub(crate) use self::create::HeadCreator;
+pub use self::create::{Creation, DiskSpecification};
 pub use self::export::ImageExport;
 pub use self::finalize::FinalizeReport;
 pub(crate) use self::finalize::Finalizer;

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wakedisk_format::{
-    AttachmentId, DiskId, DiskState, Head, Holder, InheritedContent, Labels, LastHolder, Location, LogId, ManifestRef,
-    PackPosition, Parent, ReleaseReason, Reservation, RunRef, Snapshot, SnapshotId, SnapshotName, Successor,
+    AttachmentId, DiskId, DiskState, DiskTenant, Head, Holder, InheritedContent, Labels, LastHolder, Location, LogId,
+    ManifestRef, PackPosition, Parent, ReleaseReason, Reservation, RunRef, Snapshot, SnapshotId, SnapshotName,
+    Successor,
 };
 
 use super::head_check::check_transition;
@@ -138,8 +139,13 @@ pub(crate) fn inherit_snapshots(head: &mut Head, snapshots: Vec<Snapshot>) {
     head.snapshots = snapshots;
 }
 
-pub(crate) fn begin_import(empty: Head) -> Head {
-    Head { state: DiskState::Creating, ..empty }
+/// Is combined with [`commit_fork`] or [`commit_empty_disk`].
+pub(crate) fn set_tenant(head: &mut Head, tenant: Option<DiskTenant>) {
+    head.tenant = tenant;
+}
+
+pub(crate) fn begin_import(empty: Head, tenant: Option<DiskTenant>) -> Head {
+    Head { state: DiskState::Creating, tenant, ..empty }
 }
 
 /// Rule `UploadBeforeSwap`: the caller has uploaded the packs of `manifest`.

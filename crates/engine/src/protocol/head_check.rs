@@ -38,6 +38,7 @@ pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> 
     )?;
     check_rule(new.created_at == old.created_at, "created_at is constant")?;
     check_rule(new.parent == old.parent || old.reservation == Some(Reservation::Fork), "only a commit sets parent")?;
+    check_rule(new.tenant == old.tenant || old.reservation == Some(Reservation::Fork), "only a commit sets tenant")?;
     check_rule(new.successor.is_none() || old.state == DiskState::Deleted, "TransferOnlyFromTombstone")?;
     check_fencing(old, new)?;
     check_content(old, new)?;

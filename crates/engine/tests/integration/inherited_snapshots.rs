@@ -27,6 +27,7 @@ fn build_specification(snapshot_count: u64) -> ForkSpecification {
         expires_at: None,
     };
     ForkSpecification {
+        tenant: None,
         name: parse_name("fork"),
         parent_name: parse_name("parent"),
         snapshot_name: Some(parse_name(&(snapshot_count - 1).to_string())),

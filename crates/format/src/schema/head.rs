@@ -2,9 +2,9 @@
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
 use crate::{
-    ContentId, DiskKey, DiskState, FormatError, Head, Holder, InheritedContent, Labels, LastHolder, ManifestRef,
-    PagedSnapshots, Parent, Pin, ReleaseReason, Reservation, RunLayout, RunRef, Snapshot, SnapshotDirectory,
-    SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
+    ContentId, DiskKey, DiskState, DiskTenant, FormatError, Head, Holder, InheritedContent, Labels, LastHolder,
+    ManifestRef, PagedSnapshots, Parent, Pin, ReleaseReason, Reservation, RunLayout, RunRef, Snapshot,
+    SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
 };
 
 define_message!(Head => HeadMessage {
@@ -43,6 +43,11 @@ define_message!(Head => HeadMessage {
     #[prost(bool, tag = "65")] has_never_had_snapshot: bool,
     #[prost(uint64, tag = "66")] fork_depth: u64,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
+    #[prost(message, optional, tag = "110")] tenant: Option<DiskTenantMessage>,
+});
+
+define_message!(DiskTenant => DiskTenantMessage {
+    #[prost(string, tag = "1")] name: String,
 });
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -11,10 +11,12 @@ use wakedisk_api::{
     ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate, LastHolder,
     Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
 };
-use wakedisk_engine::{self as engine, AttachmentId, Claim, DiskInfo, DiskName, ParentInfo, TakeoverState};
+use wakedisk_engine::{
+    self as engine, AttachmentId, Claim, DiskInfo, DiskName, DiskSpecification, ParentInfo, TakeoverState,
+};
 
 use super::Routes;
-use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name};
+use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name, parse_tenant};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::{Phase, merge_limits};
@@ -75,6 +77,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         snapshots_version: Some(format!("{:016x}", info.details.snapshots_version)),
         created_at: info.created_at,
         labels: info.details.labels,
+        tenant: info.details.tenant.map(String::from),
         parent: info.details.parent.map(describe_parent),
         last_holder: info.details.last_holder.map(describe_last_holder),
         may_lack_writes: info.details.interrupted_holder.is_some() && !info.details.is_quiesced,
@@ -100,7 +103,7 @@ fn describe_missing_export(info: &DiskInfo) -> HostError {
 
 /// Create an empty disk
 ///
-/// Succeeds too if the disk exists with the same size.
+/// Succeeds too if the disk exists with the same size and tenant.
 #[utoipa::path(put, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path)),
     request_body = CreateRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
 async fn create_disk(
@@ -109,7 +112,9 @@ async fn create_disk(
     JsonBody(request): JsonBody<CreateRequest>,
 ) -> HostResult<Json<Creation>> {
     let name = parse_new_name(name.as_str())?;
-    let creation = daemon.engine.create_labelled_disk(&name, request.size, request.labels);
+    let tenant = parse_tenant(request.tenant.as_deref())?;
+    let creation =
+        daemon.engine.create_disk_with(&name, DiskSpecification { size: request.size, labels: request.labels, tenant });
     Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
 }
 

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
-use wakedisk_engine::{DiskName, HolderInfo};
+use wakedisk_engine::{DiskName, HolderInfo, TenantName};
 
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -142,4 +142,8 @@ impl Origin {
             _ => error.into(),
         })
     }
+}
+
+pub fn parse_tenant(name: Option<&str>) -> HostResult<Option<TenantName>> {
+    name.map(str::parse).transpose().map_err(|error| HostError::invalid_argument(format!("tenant: {error}")))
 }

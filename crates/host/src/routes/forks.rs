@@ -11,7 +11,7 @@ use wakedisk_engine::{ContentVersion, DiskName, ForkSpecification};
 
 use super::Routes;
 use super::disks::{describe_creation, describe_disk};
-use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name, parse_new_name};
+use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name, parse_new_name, parse_tenant};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::restrictions::cap_limits;
@@ -81,6 +81,7 @@ fn parse_request(
         parent_name,
         snapshot_name,
         labels: request.labels.clone(),
+        tenant: parse_tenant(request.tenant.as_deref())?,
         inherited_snapshots: Vec::new(),
     })
 }

@@ -21,7 +21,7 @@ use wakedisk_store::Pool;
 
 use super::Routes;
 use super::disks::describe_disk;
-use super::extract::{JsonBody, Origin, PathSegments, QueryParameters, parse_name, parse_new_name};
+use super::extract::{JsonBody, Origin, PathSegments, QueryParameters, parse_name, parse_new_name, parse_tenant};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::tokens::Principal;
@@ -96,8 +96,10 @@ async fn begin_import(
 ) -> HostResult<Json<ImageImport>> {
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
+    let tenant = parse_tenant(request.tenant.as_deref())?;
     let permit = daemon.transfers.admit_import()?;
-    let import = daemon.run_with_timeout(daemon.engine.begin_import(&name, request.size)).await?;
+    let import =
+        daemon.run_with_timeout(daemon.engine.begin_tenant_import(&name, request.size, tenant.as_ref())).await?;
     Ok(Json(ImageImport { id: daemon.transfers.register_import(import, permit, &daemon.environment) }))
 }
 

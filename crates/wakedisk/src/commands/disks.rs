@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use wakedisk_api::{
-    Attachment, Client, Creation, Disk, DiskPage, DiskState, ForkRequest, LabelUpdate, Labels, Limits, ListQuery,
-    Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label, parse_size,
+    Attachment, Client, CreateRequest, Creation, Disk, DiskPage, DiskState, ForkRequest, LabelUpdate, Labels, Limits,
+    ListQuery, Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label, parse_size,
 };
 
 use super::Action;
@@ -25,6 +25,9 @@ pub struct CreateArgs {
     /// Give the disk this label. May be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<(String, String)>,
+    /// Encrypt the disk with this tenant's key [default: that of the --from disk, or none]
+    #[arg(long)]
+    tenant: Option<String>,
     /// Also wake the fork, in the same request
     #[arg(long, requires = "from", conflicts_with = "size")]
     wake: bool,
@@ -36,14 +39,14 @@ impl Action for CreateArgs {
     type Output = Creation;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Creation> {
-        let labels = self.labels.iter().cloned().collect();
+        let (labels, tenant) = (self.labels.iter().cloned().collect(), self.tenant.clone());
         let Some(source) = &self.from else {
             let size = self.size.expect("clap requires --size or --from");
-            return Ok(client.create_labelled_disk(&self.name, size, labels).await?);
+            return Ok(client.create_disk_with(&self.name, &CreateRequest { size, labels, tenant }).await?);
         };
         let (disk, snapshot) = source.split_once('@').map_or((&**source, None), |(disk, name)| (disk, Some(name)));
         let wake = self.wake.then(|| self.wake_flags.to_request());
-        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels, wake }).await?)
+        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels, tenant, wake }).await?)
     }
 
     fn format_output(&self, Creation { disk, already_existed, attachment }: &Creation) -> String {

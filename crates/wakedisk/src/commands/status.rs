@@ -81,6 +81,7 @@ impl Action for StatusArgs {
             ("created", format_timestamp(disk.created_at)),
             ("usage", format_usage(usage.as_ref())),
         ];
+        fields.extend(disk.tenant.clone().map(|tenant| ("tenant", tenant)));
         if let Some(parent) = &disk.parent {
             let snapshot = parent.snapshot.as_ref().map(|name| format!("@{name}"));
             fields.push(("parent", format!("{}{}", parent.disk, snapshot.unwrap_or_default())));

@@ -13,7 +13,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use wakedisk_api::{
-    ApiError, ByteRange, Client, Disk, ErrorKind, ExportRequest, ImageExport, encode_extents, format_size,
+    ApiError, ByteRange, Client, Disk, ErrorKind, ExportRequest, ImageExport, ImportRequest, encode_extents,
+    format_size,
 };
 
 use self::batch_window::BatchWindow;
@@ -57,6 +58,9 @@ async fn run_transfer(
 pub struct ImportArgs {
     /// Name of the new disk
     name: String,
+    /// Encrypt the disk with this tenant's key
+    #[arg(long)]
+    tenant: Option<String>,
     /// Raw image: a file or a block device. Its size is rounded up to a multiple of 512 bytes
     file: PathBuf,
     /// Import the file even if it starts like a qcow2 or other image format
@@ -103,7 +107,9 @@ impl Action for ImportArgs {
         let image = self
             .open_image()
             .map_err(|error| ApiError::invalid_argument(format!("cannot import {}: {error:#}", self.file.display())))?;
-        let id = client.begin_import(&self.name, image.get_disk_size()).await?.id;
+        let request =
+            ImportRequest { name: self.name.clone(), size: image.get_disk_size(), tenant: self.tenant.clone() };
+        let id = client.begin_import_with(&request).await?.id;
         let renew = async || client.write_import(&id, bytes::Bytes::new()).await;
         if let Err(error) = run_transfer(upload_image(client, &id, image), renew).await {
             drop(client.with_timeout(CLEANUP_TIMEOUT).cancel_import(&id).await);

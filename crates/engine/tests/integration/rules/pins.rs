@@ -118,6 +118,7 @@ async fn refuses_to_restore_a_deleted_snapshot() {
 fn build_specification(has_snapshot: bool) -> ForkSpecification {
     let [name, parent_name, snapshot_name] = ["fork", "parent", "base"].map(parse_name);
     ForkSpecification {
+        tenant: None,
         name,
         parent_name,
         snapshot_name: has_snapshot.then_some(snapshot_name),
