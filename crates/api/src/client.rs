@@ -425,8 +425,10 @@ impl Client {
     fn check_peer_response(&self, response: &Response) -> Result<(), ApiError> {
         let cause = match response.status() {
             StatusCode::UNAUTHORIZED => "is running, but refuses this host's API token: give all hosts the same token",
+            // The host has accepted the token, so any refusal concerns the forwarded request.
+            _ if response.headers().contains_key(CHECKS_PEERS_HEADER) => return Ok(()),
             StatusCode::FORBIDDEN => "is running, but does not give this host's API token the scope `host`",
-            status if status.is_success() && !response.headers().contains_key(CHECKS_PEERS_HEADER) => {
+            status if status.is_success() => {
                 "runs an older release, which cannot verify another host's store: upgrade it, or address it with --api"
             }
             _ => return Ok(()),

@@ -13,6 +13,8 @@ pub enum ErrorKind {
     Unauthorized,
     /// The token's scope does not include the request.
     Forbidden,
+    /// The request would exceed the quota of a token or tenant. It had no effect.
+    QuotaExceeded,
     NotFound,
     /// The host has no such route, so it did nothing. It may run an older release.
     UnknownRoute,
@@ -64,7 +66,7 @@ impl ErrorKind {
         match self {
             Self::InvalidArgument => 400,
             Self::Unauthorized => 401,
-            Self::Forbidden => 403,
+            Self::Forbidden | Self::QuotaExceeded => 403,
             Self::NotFound | Self::UnknownRoute => 404,
             Self::AlreadyExists
             | Self::HeldElsewhere

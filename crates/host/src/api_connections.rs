@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::future::{Ready, ready};
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -18,6 +19,7 @@ use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 use tower_layer::Layer;
@@ -79,22 +81,29 @@ impl State {
 #[derive(Clone, Default)]
 pub struct ConnectionTable(Arc<Mutex<State>>);
 
-impl<T, S> Accept<T, S> for ConnectionTable {
-    type Stream = BoundedStream<T>;
+impl<S> Accept<TcpStream, S> for ConnectionTable {
+    type Stream = BoundedStream<TcpStream>;
     type Service = AddExtension<S, Connection>;
     type Future = Ready<io::Result<(Self::Stream, Self::Service)>>;
 
-    fn accept(&self, stream: T, service: S) -> Self::Future {
+    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
+        let stream = self.add_connection(stream.peer_addr().ok(), stream);
+        let service = Extension(stream.connection.clone()).layer(service);
+        ready(Ok((stream, service)))
+    }
+}
+
+impl ConnectionTable {
+    fn add_connection<T>(&self, peer: Option<SocketAddr>, stream: T) -> BoundedStream<T> {
         let max_count = MAX_ANONYMOUS_COUNT.min(get_descriptor_limit() / 8);
         let (mut state, (sender, displaced)) = (self.0.lock(), oneshot::channel());
         state.next_id += 1;
-        let connection = Connection { table: self.clone(), id: state.next_id };
+        let connection = Connection { table: self.clone(), id: state.next_id, peer };
         state.anonymous.insert(connection.id, sender);
         while state.anonymous.len() > max_count {
             state.anonymous.pop_first();
         }
-        let service = Extension(connection.clone()).layer(service);
-        ready(Ok((BoundedStream { stream, connection, displaced, write_timer: None }, service)))
+        BoundedStream { stream, connection, displaced, write_timer: None }
     }
 }
 
@@ -103,9 +112,15 @@ impl<T, S> Accept<T, S> for ConnectionTable {
 pub struct Connection {
     table: ConnectionTable,
     id: u64,
+    peer: Option<SocketAddr>,
 }
 
 impl Connection {
+    /// Returns `None` if the client had reset the connection when it was accepted.
+    pub fn get_peer(&self) -> Option<SocketAddr> {
+        self.peer
+    }
+
     /// Counts the connection as one of `principal`, unless an earlier request had a token. Fails at the limit.
     pub fn assign_principal(&self, principal: &Principal) -> HostResult<()> {
         let max_count = MAX_CLIENT_COUNT.min(get_descriptor_limit() / 4);
@@ -191,7 +206,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn write_fails_only_once_the_client_has_stopped_reading() {
         let ((mut client, server), start) = (duplex(1), Instant::now());
-        let (mut stream, _) = ConnectionTable::default().accept(server, ()).await.unwrap();
+        let mut stream = ConnectionTable::default().add_connection(None, server);
         let read_slowly = async {
             for _ in 0..4 {
                 sleep(WRITE_TIMEOUT / 2).await;
@@ -206,7 +221,7 @@ mod tests {
     fn principal_leaves_connections_to_others_and_hosts_have_no_limit() {
         let table = ConnectionTable::default();
         let open_connections = |principal| {
-            let streams = (0..10).map(|_| table.accept((), ()).into_inner().unwrap().0);
+            let streams = (0..10).map(|_| table.add_connection(None, ()));
             let is_admitted = |id| table.0.lock().assign_principal(id, &principal, 8).is_ok();
             streams.filter(|stream| is_admitted(stream.connection.id)).collect::<Vec<_>>()
         };

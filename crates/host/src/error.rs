@@ -90,9 +90,7 @@ impl IntoResponse for HostError {
         let marker = matches!(self, Self::HolderChanged(_)).then_some(Extension(HolderChanged));
         let error = self.into_api_error();
         let status = StatusCode::from_u16(error.kind.get_http_status()).expect("every kind has a valid status");
-        if status.is_server_error() {
-            tracing::warn!(kind = ?error.kind, error = error.message, "API request failed");
-        }
-        (status, marker, Json(error)).into_response()
+        // The audit logs the extension.
+        (status, marker, Extension(error.clone()), Json(error)).into_response()
     }
 }

@@ -51,7 +51,7 @@ pub use log_server_process::{LogServerArgs, run_log_server};
 pub use mount_service::{MountServiceArgs, run_mount_service};
 pub use process::run;
 pub use restart::{resume_export, resume_exports, shut_down};
-pub use routes::build_router;
+pub use routes::{AUDIT_TARGET, build_router};
 pub use runtime::build_runtime;
 pub use signals::TerminationSignals;
 pub use sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};

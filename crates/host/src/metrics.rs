@@ -62,6 +62,8 @@ pub struct Metrics {
     pub flush_duration: Histogram,
     pub wake_duration: Histogram,
     pub lost_exports: Counter,
+    pub refused_requests: Counter,
+    pub suppressed_audit_lines: Counter,
     shards: Vec<Arc<GuestCounters>>,
     next_shard_index: AtomicUsize,
 }
@@ -72,6 +74,8 @@ impl Metrics {
             flush_duration: Histogram::new(DURATION_BUCKETS),
             wake_duration: Histogram::new(DURATION_BUCKETS),
             lost_exports: Counter::default(),
+            refused_requests: Counter::default(),
+            suppressed_audit_lines: Counter::default(),
             shards: (0..SHARD_COUNT).map(|_| Arc::default()).collect(),
             next_shard_index: AtomicUsize::new(0),
         }
@@ -96,6 +100,12 @@ impl Metrics {
             self.wake_duration.clone(),
         );
         registry.register("lost_exports", "Exports that failed permanently", self.lost_exports.clone());
+        registry.register("api_refused_requests", "API requests that were refused", self.refused_requests.clone());
+        registry.register(
+            "audit_suppressed_lines",
+            "Refusals that exceeded their token's budget of audit lines",
+            self.suppressed_audit_lines.clone(),
+        );
         registry.register_collector(Box::new(Samples(samples)));
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");

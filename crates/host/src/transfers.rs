@@ -109,6 +109,10 @@ impl Transfers {
         Ok(ImportGuard { import: import.clone(), used_at: used_at.clone() })
     }
 
+    pub fn find_import_name(&self, id: &str) -> Option<String> {
+        self.imports.lock().get(id).map(|running| running.import.get_disk_name().to_string())
+    }
+
     pub fn remove_import(&self, id: &str) {
         self.imports.lock().remove(id);
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+use wakedisk_host::AUDIT_TARGET;
 
 use crate::log_queue::LogQueue;
 
@@ -35,6 +36,11 @@ pub struct LoggingArgs {
 
 pub fn initialize_logging(args: &LoggingArgs) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    // Only a directive that names the audit can turn it off.
+    let filter = match filter.to_string().contains(AUDIT_TARGET) {
+        true => filter,
+        false => filter.add_directive(format!("{AUDIT_TARGET}=info").parse().expect("the directive is valid")),
+    };
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(QUEUE.clone());
     match args.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -11,6 +11,7 @@ use axum::response::Response;
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_api::{ErrorKind, IDLE_TIMEOUT};
 
+use super::audit::AuditDetails;
 use crate::daemon::Daemon;
 use crate::error::{HolderChanged, HostError, HostResult};
 
@@ -42,6 +43,9 @@ pub async fn run_attempts(
     }
     let body = body.map_err(|_| describe_body_error(format!("it did not arrive within {IDLE_TIMEOUT:?}")))?;
     let body = body.map_err(|error| describe_body_error(error.to_string()))?;
+    if let Some(details) = parts.extensions.get::<Arc<AuditDetails>>() {
+        details.json_body.get_or_init(|| body.clone());
+    }
     let start = Instant::now();
     loop {
         let response = next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await;

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use tracing::Instrument;
 use wakedisk_api::{ErrorKind, FORWARDED_HEADER};
 
+use super::audit::AuditDetails;
 use super::extract::NamePath;
 use crate::api_connections::Connection;
 use crate::error::{HostError, HostResult};
@@ -26,7 +27,11 @@ pub async fn check_token(State(tokens): State<Arc<AcceptedTokens>>, mut request:
     }
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-    let message = match token.map(|token| tokens.find_principal(token)) {
+    let found = token.map(|token| tokens.find_principal(token));
+    if let (Some(Some((name, _))), Some(details)) = (&found, request.extensions().get::<Arc<AuditDetails>>()) {
+        details.token_name.get_or_init(|| name.clone());
+    }
+    let message = match found {
         Some(Some((_, principal)))
             if principal != Principal::Host && request.headers().contains_key(FORWARDED_HEADER) =>
         {

@@ -4,6 +4,7 @@
 //! needs a new path, which every release refuses, or a new field in a JSON body that the route has always had.
 
 mod attempts;
+mod audit;
 mod authorization;
 mod backup;
 mod binding;
@@ -32,10 +33,11 @@ use std::sync::{Arc, LazyLock};
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware;
-use axum::{Extension, Json, Router};
+use axum::{Extension, Router};
 use utoipa_axum::router::OpenApiRouter;
-use wakedisk_api::{ApiError, ErrorKind};
+use wakedisk_api::ErrorKind;
 
+pub use self::audit::AUDIT_TARGET;
 pub use self::authorization::{check_scope, check_token};
 pub use self::request_gate::RequestGate;
 use crate::daemon::Daemon;
@@ -81,6 +83,7 @@ pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router 
         .layer(middleware::from_fn_with_state(daemon.clone(), deadline::enforce_deadline))
         .layer(middleware::from_fn(redaction::redact_response))
         .layer(middleware::from_fn_with_state(tokens, authorization::check_token))
+        .layer(middleware::from_fn_with_state(audit::AuditLog::new(daemon.clone()), audit::audit_request))
         .with_state(daemon)
 }
 
@@ -91,7 +94,6 @@ async fn reject_path(uri: Uri) -> HostError {
     )
 }
 
-async fn reject_method(method: Method, uri: Uri) -> (StatusCode, Json<ApiError>) {
-    let error = ApiError::invalid_argument(format!("{} does not support {method}", uri.path()));
-    (StatusCode::METHOD_NOT_ALLOWED, Json(error))
+async fn reject_method(method: Method, uri: Uri) -> (StatusCode, HostError) {
+    (StatusCode::METHOD_NOT_ALLOWED, HostError::invalid_argument(format!("{} does not support {method}", uri.path())))
 }

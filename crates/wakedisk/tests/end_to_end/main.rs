@@ -6,6 +6,7 @@ mod access_control;
 mod aged_disks;
 mod api_connections;
 mod api_schema;
+mod audit;
 mod backup;
 mod bad_input;
 mod cache;
