@@ -1,10 +1,11 @@
 //! Compares the snapshots that both sides have, by their SHA-256 in ranges.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
-use wakedisk_api::{ByteRange, ImageExport, RangeDigest, Snapshot};
+use wakedisk_api::{ByteRange, ChangeQuery, ImageExport, RangeDigest, Snapshot};
 use wakedisk_engine::EngineError;
 
 use super::Job;
@@ -73,14 +74,7 @@ impl Job<'_> {
         if local.size != remote.size {
             return Err(describe_difference(format!("in its size: {} instead of {}", local.size, remote.size)));
         }
-        let mapped = remote.ranges.iter().map(|range| (*range).into()).chain(local.ranges.iter().cloned());
-        let indices: BTreeSet<u64> = mapped
-            .flat_map(|range| {
-                range.start.max(*offset).div_ceil(RANGE_SIZE)..range.end.min(local.size).div_ceil(RANGE_SIZE)
-            })
-            .collect();
-        let compare_range = |index: u64| async move {
-            let range = index * RANGE_SIZE..local.size.min((index + 1) * RANGE_SIZE);
+        let compare_range = |range: Range<u64>| async move {
             let _permit = self.worker.download_bytes.acquire_many(az::strict_cast(RANGE_SIZE)).await;
             let compute_local = async {
                 let data = self.worker.engine.open_export(&local.id).await?.read_ranges(vec![range.clone()]).await?;
@@ -91,13 +85,53 @@ impl Job<'_> {
             self.counts.add(range.end - range.start, 0);
             if actual? == expected? { Ok(range.end) } else { Err(describe_difference(format!("in bytes {range:?}"))) }
         };
-        let mut results = stream::iter(indices).map(compare_range).buffered(CONCURRENT_RANGE_COUNT).boxed();
-        while let Some(end) = results.next().await {
-            *offset = end?;
-            if Instant::now() >= self.deadline {
-                return Ok(false);
+        while *offset < local.size {
+            let (ranges, page_end) = self.list_data_ranges(remote, local, *offset).await?;
+            let mut results = stream::iter(ranges).map(compare_range).buffered(CONCURRENT_RANGE_COUNT).boxed();
+            while let Some(end) = results.next().await {
+                *offset = end?;
+                if Instant::now() >= self.deadline {
+                    return Ok(false);
+                }
             }
+            *offset = page_end;
         }
         Ok(true)
     }
+
+    /// Returns ranges from `offset` and an end offset, between which both exports are zeros outside of the ranges.
+    async fn list_data_ranges(
+        &self,
+        remote: &ImageExport,
+        local: &wakedisk_engine::ImageExport,
+        offset: u64,
+    ) -> Result<(Vec<Range<u64>>, u64)> {
+        let remote_page = self.source.list_changes(&remote.id, &ChangeQuery { base: None, offset }).await?;
+        let local_page = self.worker.engine.open_export(&local.id).await?.list_changes(None, offset).await?;
+        let page_end = remote_page.validate(offset, remote.size)?.min(local_page.next_offset.unwrap_or(local.size));
+        let remote_ranges = remote_page.changes.iter().map(|change| change.offset..change.offset + change.length);
+        let ranges = remote_ranges.chain(local_page.changes.into_iter().map(|change| change.bytes));
+        Ok((merge_ranges(ranges.map(|range| range.start..range.end.min(page_end))), page_end))
+    }
+}
+
+/// Returns, for each aligned [`RANGE_SIZE`] that `ranges` intersect, the smallest range that covers the intersections.
+fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut merged: BTreeMap<u64, Range<u64>> = BTreeMap::new();
+    for range in ranges.filter(|range| !range.is_empty()) {
+        for index in range.start / RANGE_SIZE..range.end.div_ceil(RANGE_SIZE) {
+            let (start, end) = (range.start.max(index * RANGE_SIZE), range.end.min((index + 1) * RANGE_SIZE));
+            let entry = merged.entry(index).or_insert(start..end);
+            *entry = entry.start.min(start)..entry.end.max(end);
+        }
+    }
+    merged.into_values().collect()
+}
+
+#[test]
+fn merges_the_data_of_both_sides_and_skips_holes() {
+    const MIB: u64 = 1 << 20;
+    let scale = |(start, end): (u64, u64)| start * MIB..end * MIB;
+    let ranges = [(1, 2), (7, 17), (900, 901), (3, 4), (902, 903), (2000, 1000)].map(scale);
+    assert_eq!(merge_ranges(ranges.into_iter()), [(1, 8), (8, 16), (16, 17), (900, 903)].map(scale));
 }

@@ -191,6 +191,17 @@ async fn verify_finds_a_wrong_or_damaged_copy_and_the_next_pass_replaces_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_hashes_only_the_data_of_a_sparse_disk() {
+    const BLOCK_COUNT: u64 = 1 << 28;
+    let pair = Pair::start(Options::default()).await;
+    pair.source().client.create_disk("disk", BLOCK_COUNT * BLOCK_BYTES).await.unwrap();
+    pair.write_blocks("disk", (1..=64).map(|index| index * (BLOCK_COUNT / 64) - 1)).await;
+    pair.run_backup().await;
+    let report = pair.verify_backup().await;
+    assert_eq!((report.compared_count, report.compared_bytes, report.problem_count), (1, 64 * BLOCK_BYTES, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn verify_reads_the_points_that_the_source_no_longer_has() {
     let pair = Pair::start(Options::default()).await;
     pair.create_disk("disk", 200).await;
