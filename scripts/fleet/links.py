@@ -35,13 +35,35 @@ def serve_connection(connection: socket.socket) -> None:
             connection.sendall(byte_count.to_bytes(8))
 
 
-def serve_measurements(machine: Machine) -> None:
+def serve_measurements(machine: Machine, duration: float = DURATION) -> None:
     with socket.create_server((machine.args.listen, PORT), backlog=4096) as listener:
         listener.settimeout(0.2)
-        while time.time() < machine.start_time + DURATION:
+        while time.time() < machine.start_time + duration:
             with suppress(TimeoutError):
                 connection, _ = listener.accept()
                 Thread(target=serve_connection, args=[connection], daemon=True).start()
+
+
+def measure_round_trip(connection: socket.socket) -> float:
+    """Returns seconds. The mode of `connection` must be ECHO."""
+    start_time = time.monotonic()
+    connection.sendall(ECHO)
+    connection.recv(1)
+    return time.monotonic() - start_time
+
+
+def record_round_trips(machine: Machine, peer: str, end_seconds: float) -> None:
+    """Writes the Unix time and the ms of ten round trips a second to round_trips.txt."""
+    with (
+        suppress(OSError),
+        socket.create_connection((peer, PORT), timeout=10) as connection,
+        (machine.output_directory / "round_trips.txt").open("w", buffering=1) as file,
+    ):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(ECHO)
+        while (now := time.time()) < machine.start_time + end_seconds:
+            print(f"{now:.1f} {measure_round_trip(connection) * 1e3:.2f}", file=file)
+            time.sleep(0.1)
 
 
 def measure_path(shard: str, mode: bytes) -> float:
@@ -50,12 +72,9 @@ def measure_path(shard: str, mode: bytes) -> float:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(mode)
         if mode == ECHO:
-            round_trips = []
-            for _ in range(ROUND_TRIP_COUNT):
-                start_time = time.monotonic()
-                connection.sendall(ECHO)
-                connection.recv(1)
-                round_trips.append(time.monotonic() - start_time)
+            round_trips = [
+                measure_round_trip(connection) for _ in range(ROUND_TRIP_COUNT)
+            ]
             return statistics.median(round_trips) * 1e3
         byte_count, end_time = 0, time.monotonic() + TRANSFER_SECONDS
         while mode == DOWNLOAD and time.monotonic() < end_time:

@@ -7,15 +7,21 @@ import subprocess
 import sys
 import time
 import urllib.request
+from http.client import HTTPException
 from pathlib import Path
 from threading import Event
 from typing import Any
 
+from usage import read_machine_usage, read_process_usage
+
 SHARD_PORT, ROUTER_PORT, RELAY_PORT = 9000, 9001, 7071
-HOST_PORTS = {"host": 7070, "reader": 7100, "spare": 7101}
+LOG_SERVER_PORT, LOG_SERVER_METRICS_PORT = 7500, 7501
+# The hosts of one machine, in order.
+HOST_NAMES = ["host", *(f"host{index}" for index in range(1, 10))]
+HOST_PORTS = {name: 7200 + index for index, name in enumerate(HOST_NAMES)}
+HOST_PORTS |= {"host": 7070, "reader": 7100, "spare": 7101}
 LOG_BUCKETS = [f"log--use1-az{zone}--x-s3" for zone in (1, 2, 3)]
 UNLIMITED_STORE = "--latency 0 --write-rate 0 --read-rate 0"
-TICKS_PER_SECOND, PAGE_SIZE = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE")
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -106,6 +112,15 @@ class Machine:
             binary,
         )
 
+    def start_log_server(self, zone: str) -> None:
+        listen, capacity = self.args.listen, self.args.log_server_capacity
+        self.start_process(
+            "log-server",
+            f"log-server --listen {listen}:{LOG_SERVER_PORT} --metrics-listen {listen}:{LOG_SERVER_METRICS_PORT}"
+            f" --data-dir journal --zone {zone} --capacity {capacity}",
+            self.args.host_binary,
+        )
+
     def control_shard(self, method: str, path: str, **body: Any) -> bytes:
         request = urllib.request.Request(
             f"http://{self.address}:{SHARD_PORT}/_control/{path}",
@@ -120,7 +135,7 @@ class Machine:
         self.control_shard("PUT", "settings", zonal_profile="zonal", **changes)
 
     def read_service_metrics(self) -> dict[str, float]:
-        """Returns the shard's counters or the host's metrics, without those that are zero."""
+        """Returns the shard's counters or the metrics of the host or log server, without those that are zero."""
         metrics: dict[str, float] = {}
         if "shard" in self.processes:
             counters = json.loads(self.control_shard("GET", "counters"))
@@ -131,9 +146,13 @@ class Machine:
                 name = f"{store}_{row['kind']}_{row['status']}"
                 count = row["key_count" if row["kind"] == "delete" else "request_count"]
                 metrics[name] = metrics.get(name, 0) + count
-        elif "host" in self.processes:
+                for name in ("received_bytes", "sent_bytes"):
+                    metrics[name] = metrics.get(name, 0) + row[name]
+        elif "host" in self.processes or "log-server" in self.processes:
+            is_host = "host" in self.processes
+            port = HOST_PORTS["host"] if is_host else LOG_SERVER_METRICS_PORT
             request = urllib.request.Request(
-                f"{self.get_api_url('host')}/metrics",
+                f"http://{self.address}:{port}/metrics",
                 headers={"Authorization": f"Bearer {os.environ['WAKEDISK_TOKEN']}"},
             )
             with HTTP_OPENER.open(request, timeout=1) as response:
@@ -143,36 +162,17 @@ class Machine:
                         metrics[name.removeprefix("wakedisk_")] = float(value)
         return {name: value for name, value in metrics.items() if value}
 
-    def read_usage(self) -> dict[str, float]:
-        """Returns the CPU seconds and traffic of the machine so far, and the CPU seconds and RSS of each process."""
-        ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-        usage = {
-            "busy_seconds": (sum(ticks[:3]) + sum(ticks[5:7])) / TICKS_PER_SECOND,
-            "stolen_seconds": ticks[7] / TICKS_PER_SECOND,
-        }
-        if device := self.args.link_device:
-            for direction in ("rx", "tx"):
-                path = Path(f"/sys/class/net/{device}/statistics/{direction}_bytes")
-                usage[f"{direction}_bytes"] = int(path.read_text())
-        for name, process in list(self.processes.items()):
-            try:
-                fields = Path(f"/proc/{process.pid}/stat").read_text().split()
-            except OSError:
-                continue
-            tick_count = int(fields[13]) + int(fields[14])
-            usage[f"{name}_seconds"] = tick_count / TICKS_PER_SECOND
-            usage[f"{name}_rss_bytes"] = int(fields[23]) * PAGE_SIZE
-        return usage
-
     def record_usage(self, origin: float, interval: float, stop: Event) -> None:
         """Writes a line to usage.jsonl at each multiple of `interval` from `origin`, until `stop` is set."""
         with (self.output_directory / "usage.jsonl").open("w", buffering=1) as file:
             while not stop.wait(-(time.time() - self.start_time - origin) % interval):
                 sample = {"time": time.time() - self.start_time - origin}
-                sample |= self.read_usage()
+                sample |= read_machine_usage(self.args.link_device)
+                for name, process in list(self.processes.items()):
+                    sample |= read_process_usage(name, process.pid)
                 try:
                     sample |= self.read_service_metrics()
-                except OSError:
+                except (OSError, HTTPException):
                     sample["is_unresponsive"] = 1
                 print(json.dumps(sample), file=file)
 

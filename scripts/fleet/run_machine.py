@@ -19,9 +19,12 @@ from pathlib import Path
 from threading import Event, Thread
 
 from machine import UNLIMITED_STORE, Machine
-from scenarios import SCENARIOS, TRIGGERS
+from scenarios import SCENARIOS as SINGLE_SCENARIOS
+from scenarios import TRIGGERS
+from whole_job import WholeJob
 
 MAX_SAMPLE_COUNT = 180
+SCENARIOS = SINGLE_SCENARIOS | {"whole-job": WholeJob}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,7 +36,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("scenarios", nargs="+", choices=["prepare", *SCENARIOS], metavar="SCENARIO")
-    add("--machine", required=True, help="this machine's name in --hosts or --shards")
+    add(
+        "--machine",
+        required=True,
+        help="its name in --hosts, --shards or --log-servers",
+    )
     add(
         "--hosts",
         nargs="+",
@@ -41,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
         help="for prepare, any equally many machines",
     )
     add("--shards", nargs="+", required=True)
+    add("--log-servers", nargs="+", default=[], help="in three zones in turn")
     add("--start-at", type=int, required=True, help="Unix seconds")
     add("--output", type=Path, required=True, help="gets INDEX-SCENARIO/MACHINE/")
     add(
@@ -80,9 +88,12 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--triggers", nargs="+", default=TRIGGERS, help="of overload; A+B combines two")
     add("--slow-rate", default="300Mbit", help="of slow-links and slow-shard")
+    WholeJob.add_arguments(parser)
     args = parser.parse_args()
-    if args.machine not in args.hosts + args.shards:
-        parser.error(f"--machine {args.machine} is in neither --hosts nor --shards")
+    if args.machine not in args.hosts + args.shards + args.log_servers:
+        parser.error(
+            f"--machine {args.machine} is not in --hosts, --shards or --log-servers"
+        )
     if "WAKEDISK_TOKEN" not in os.environ:
         parser.error("set WAKEDISK_TOKEN to the same secret on every machine")
     if "prepare" in args.scenarios and len(args.scenarios) > 1:
@@ -161,8 +172,10 @@ def main() -> None:
             try:
                 if args.machine in args.shards:
                     scenario.run_shard(machine)
-                else:
+                elif args.machine in args.hosts:
                     scenario.run_host(machine)
+                else:
+                    scenario.run_log_server(machine)
             except (OSError, subprocess.SubprocessError):
                 # The other machines continue, so this one must be ready for the next scenario.
                 traceback.print_exc()

@@ -58,6 +58,9 @@ class Flush:
     def disturb_shard(self, machine: Machine) -> None:
         pass
 
+    def run_log_server(self, machine: Machine) -> None:
+        pass
+
     def run_host(self, machine: Machine) -> None:
         machine.start_router()
         image = {

@@ -34,6 +34,15 @@ def format_range(values: Iterable[float]) -> str:
     return "{}-{}({})".format(*(f"{value:.{precision}f}" for value in summary))
 
 
+def print_table(rows: list[dict[str, str]]) -> None:
+    columns = [[title, *(row[title] for row in rows)] for title in rows[0]]
+    cells = [
+        [cell.rjust(max(map(len, column))) for cell in column] for column in columns
+    ]
+    for line in zip(*cells, strict=True):
+        print(*line)
+
+
 def select_period(samples: list[Sample], start: float, end: float) -> list[Sample]:
     return [
         sample
@@ -114,12 +123,7 @@ def print_periods(args: argparse.Namespace, reports: list[Any]) -> None:
         row |= {name: f"{latency[name]:.1f}" for name in ("p50", "p99", "max")}
         row["p99_by_host"] = format_range(item["p99"] for item in latencies.values())
         rows.append(row | summarize_usage(samples, start, end))
-    columns = [[title, *(row[title] for row in rows)] for title in rows[0]]
-    cells = [
-        [cell.rjust(max(map(len, column))) for cell in column] for column in columns
-    ]
-    for line in zip(*cells, strict=True):
-        print(*line)
+    print_table(rows)
 
 
 def load_reports(directory: Path, benchmark: str) -> list[Any]:

@@ -49,29 +49,32 @@ pub struct ChurnArgs {
     setup: SetupArgs,
 }
 
-type StepDurations = Vec<(&'static str, Duration)>;
+pub(crate) type StepDurations = Vec<(&'static str, Duration)>;
 
 struct Benchmark {
     args: ChurnArgs,
     setup: Setup,
     store: S3Backend,
+    sandboxes: Sandboxes,
+}
+
+/// The bases from which sandboxes are forked, and how their lifetimes end.
+pub(crate) struct Sandboxes {
     bases: Vec<Source>,
+    moved_percent: u32,
+    retained_percent: u32,
 }
 
-/// The state of the bucket and the hosts at one moment.
-struct Sample {
-    usage: UsageSample,
-    started_count: usize,
-    /// Each sandbox has one pin from its fork until its collection.
-    pin_count: usize,
-    /// The LISTs that counted the pins, after `usage` was taken.
-    own_list_count: usize,
-}
+impl Sandboxes {
+    pub async fn create(setup: &Setup, base_count: u32, moved_percent: u32, retained_percent: u32) -> Result<Self> {
+        let create_base = |index| Source::create(setup, index % setup.get_host_count(), Ancestry::Unrelated, true);
+        let creations = stream::iter(0..base_count as usize).map(create_base).buffered(CONCURRENT_IMPORT_COUNT);
+        Ok(Self { bases: creations.try_collect().await?, moved_percent, retained_percent })
+    }
 
-impl Benchmark {
     /// `start_time` is when the start was due.
-    async fn run_lifetime(&self, host_index: usize, start_time: Instant) -> Result<StepDurations> {
-        let (setup, name) = (&self.setup, self.setup.generate_disk_names(1).remove(0));
+    pub async fn run_lifetime(&self, setup: &Setup, host_index: usize, start_time: Instant) -> Result<StepDurations> {
+        let name = setup.generate_disk_names(1).remove(0);
         let base_index = rand::random_range(0..self.bases.len()) * rand::random_range(0..self.bases.len());
         let Source { name: base_name, mut content } = self.bases[base_index / self.bases.len()].clone();
         let request = ForkRequest { wake: Some(setup.build_wake_request()), ..ForkRequest::new(&name) };
@@ -91,7 +94,7 @@ impl Benchmark {
         end_step("flush");
         sleep_guest(setup, guest).await?;
         end_step("sleep");
-        if rand::random_ratio(self.args.moved, 100) {
+        if rand::random_ratio(self.moved_percent, 100) {
             let next_index = (host_index + 1) % setup.get_host_count();
             let guest = connect_guest(&setup.wake_disk(&name, next_index, false).await?).await?;
             content.verify_overwritten_blocks(&guest).await?;
@@ -99,14 +102,26 @@ impl Benchmark {
             sleep_guest(setup, guest).await?;
             end_step("move");
         }
-        match rand::random_ratio(self.args.retained, 100) {
+        match rand::random_ratio(self.retained_percent, 100) {
             true => setup.get_client(host_index)?.delete_disk(&name).await?,
             false => setup.get_client(host_index)?.purge_disk(&name, None).await?,
         }
         end_step("delete");
         Ok(steps)
     }
+}
 
+/// The state of the bucket and the hosts at one moment.
+struct Sample {
+    usage: UsageSample,
+    started_count: usize,
+    /// Each sandbox has one pin from its fork until its collection.
+    pin_count: usize,
+    /// The LISTs that counted the pins, after `usage` was taken.
+    own_list_count: usize,
+}
+
+impl Benchmark {
     /// Returns the number of objects under `prefix`, and of the LISTs that this took.
     async fn count_objects(&self, prefix: &str) -> Result<(usize, usize)> {
         let (mut after, mut object_count, mut list_count) = (None, 0, 0);
@@ -191,7 +206,7 @@ async fn run_intervals(benchmark: &Arc<Benchmark>, report: &mut Report) -> Resul
             let benchmark = benchmark.clone();
             running.spawn(async move {
                 sleep_until(start_time.into()).await;
-                benchmark.run_lifetime(started_count % host_count, start_time).await
+                benchmark.sandboxes.run_lifetime(&benchmark.setup, started_count % host_count, start_time).await
             });
             started_count += 1;
             while let Some(result) = running.try_join_next() {
@@ -216,16 +231,14 @@ pub async fn run(args: ChurnArgs) -> Result<Report> {
         "each of the --intervals needs a second of the --duration"
     );
     let setup = Setup::start(&args.setup).await?;
-    let (store, host_count) = (setup.get_cluster()?.store_access().connect()?, setup.get_host_count());
-    let create_base = |index| Source::create(&setup, index % host_count, Ancestry::Unrelated, true);
-    let bases =
-        stream::iter(0..args.bases as usize).map(create_base).buffered(CONCURRENT_IMPORT_COUNT).try_collect().await?;
+    let store = setup.get_cluster()?.store_access().connect()?;
+    let sandboxes = Sandboxes::create(&setup, args.bases, args.moved, args.retained).await?;
     let ChurnArgs { rate, moved, retained, .. } = args;
     let mut report = Report::new(format!(
         "churn: {rate} lifetimes/s per host, {moved}% moved, {retained}% retained; {}",
         setup.describe()
     ));
-    let benchmark = Arc::new(Benchmark { args, setup, store, bases });
+    let benchmark = Arc::new(Benchmark { args, setup, store, sandboxes });
     let (pack_count, _) = benchmark.count_objects("packs/").await?;
     run_intervals(&benchmark, &mut report).await?;
     report.add_maximum("final_collection_seconds", benchmark.wait_for_collection(pack_count).await?.as_secs_f64());
@@ -237,6 +250,6 @@ pub async fn run(args: ChurnArgs) -> Result<Report> {
         }
         sleep_guest(&benchmark.setup, guest).await
     };
-    collect_concurrently(benchmark.bases.iter().map(verify_base)).await?;
+    collect_concurrently(benchmark.sandboxes.bases.iter().map(verify_base)).await?;
     Ok(report)
 }

@@ -5,6 +5,7 @@ mod churn;
 mod compaction;
 mod faults;
 mod file_client;
+mod fleet;
 pub mod flush;
 mod fork;
 mod gc;
@@ -65,6 +66,8 @@ enum Benchmark {
     Takeover(Box<takeover::TakeoverArgs>),
     /// Detection and takeover when a third of many hosts stop at once
     ZoneLoss(Box<zone_loss::ZoneLossArgs>),
+    /// One running host's part of a fleet's job: wakes, flushes and sandboxes, the loss of hosts, sleeps and a read-back
+    Fleet(Box<fleet::FleetArgs>),
     /// The pause of busy guests while their host's process is replaced
     Upgrade(Box<upgrade::UpgradeArgs>),
     /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
@@ -111,6 +114,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Index(args) => index::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::ZoneLoss(args) => zone_loss::run(*args).await?,
+        Benchmark::Fleet(args) => fleet::run(*args).await?,
         Benchmark::Upgrade(args) => upgrade::run(*args).await?,
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,

@@ -154,6 +154,10 @@ struct Generator {
 }
 
 impl Generator {
+    fn take_results(&self) -> Vec<DiskResult> {
+        self.disks.iter().map(|disk| std::mem::take(&mut *disk.result.lock())).collect()
+    }
+
     async fn run_operation(&self, disk_index: usize, scheduled_time: Instant) {
         let disk = &self.disks[disk_index];
         let (generator_delay, is_queued) = (scheduled_time.elapsed(), disk.queue.available_permits() == 0);
@@ -267,7 +271,18 @@ impl Load {
         drop(self.stop_guard);
         self.generator.tasks.close();
         self.generator.tasks.wait().await;
-        self.generator.disks.iter().map(|disk| std::mem::take(&mut *disk.result.lock())).collect()
+        self.generator.take_results()
+    }
+
+    /// Like `stop`, but discards the operations that take over `timeout` more. Also returns their number.
+    pub(crate) async fn stop_within(self, timeout: Duration) -> (Vec<DiskResult>, usize) {
+        let generator = self.generator.clone();
+        if let Ok(results) = tokio::time::timeout(timeout, self.stop()).await {
+            return (results, 0);
+        }
+        let unanswered_count = generator.tasks.len();
+        generator.disks.iter().for_each(|disk| disk.queue.close());
+        (generator.take_results(), unanswered_count)
     }
 }
 

@@ -109,16 +109,25 @@ impl Router {
         Ok(add_request_id(listing.into_response(request, &query)))
     }
 
+    /// Returns, for each shard, the part of a bulk insertion whose keys it owns.
+    fn divide_objects(&self, body: &[u8]) -> Result<Vec<Bytes>> {
+        let mut parts = vec![Vec::new(); self.shards.len()];
+        for (key, body) in serde_json::from_slice::<Vec<(String, String)>>(body)? {
+            parts[get_shard_index(&key, self.shards.len())].push((key, body));
+        }
+        parts.iter().map(|objects| Ok(serde_json::to_vec(objects)?.into())).collect()
+    }
+
     /// Reaches every live shard, even if another one fails.
     async fn broadcast_control(&self, method: &Method, path: &str, body: Bytes) -> Result<Bytes> {
-        anyhow::ensure!(
-            !(method == Method::POST && path.ends_with("/objects")),
-            "a router cannot insert objects in bulk"
-        );
+        let bodies = match method == Method::POST && path.ends_with("/objects") {
+            true => self.divide_objects(&body)?,
+            false => vec![body; self.shards.len()],
+        };
         let clients: Vec<_> =
             self.shards.iter().map(|address| ControlClient::new(&format!("http://{address}"))).collect();
-        let results =
-            join_all(clients.iter().map(|client| client.send_request(method.clone(), path, body.clone()))).await;
+        let requests = clients.iter().zip(bodies).map(|(client, body)| client.send_request(method.clone(), path, body));
+        let results = join_all(requests).await;
         let mut bodies = results.into_iter().collect::<Result<Vec<_>>>()?;
         if (method, path) != (&Method::GET, "counters") {
             return Ok(bodies.swap_remove(0));

@@ -41,6 +41,9 @@ pub struct PopulationArgs {
     /// Number of unrelated disks from which the forks were made
     #[arg(long = "bases", value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     pub base_count: u32,
+    /// Generators with equal counts and different indexes add disjoint names.
+    #[arg(skip)]
+    pub part_index: u32,
 }
 
 /// A bijection whose results are in no relation to `number`.
@@ -111,7 +114,12 @@ impl Templates {
 impl PopulationArgs {
     /// Returns the names of the live disks, in no particular order.
     pub fn iter_live_names(&self) -> impl Iterator<Item = String> {
-        (0..self.fork_count).map(format_fork_name).chain((0..self.base_count).flat_map(format_base_names))
+        let fork_names = self.get_numbers(self.fork_count).map(format_fork_name);
+        fork_names.chain(self.get_numbers(self.base_count).flat_map(format_base_names))
+    }
+
+    fn get_numbers(&self, count: u32) -> Range<u32> {
+        self.part_index * count..(self.part_index + 1) * count
     }
 
     async fn create_templates(&self, client: &Client, access: &StoreAccess) -> Result<Templates> {
@@ -125,7 +133,7 @@ impl PopulationArgs {
             let bytes = store.get(&key, None).await?.bytes;
             anyhow::Ok((Head::decode(&key, &bytes)?, is_finalized_object(&bytes)))
         };
-        let (forks, versions): (Vec<Head>, Vec<bool>) = stream::iter(0..self.base_count)
+        let (forks, versions): (Vec<Head>, Vec<bool>) = stream::iter(self.get_numbers(self.base_count))
             .map(create_template)
             .buffered(CONCURRENT_IMPORT_COUNT)
             .try_collect()
@@ -139,8 +147,10 @@ impl PopulationArgs {
         let (bucket, prefix) =
             access.url.trim_start_matches("s3://").split_once('/').context("the store has no prefix")?;
         let control = ControlClient::new(&access.endpoint);
-        let split_numbers =
-            |count: u32| (0..count).step_by(BATCH_SIZE as usize).map(move |start| start..count.min(start + BATCH_SIZE));
+        let split_numbers = |count| {
+            let Range { start, end } = self.get_numbers(count);
+            (start..end).step_by(BATCH_SIZE as usize).map(move |start| start..end.min(start + BATCH_SIZE))
+        };
         let batches = split_numbers(self.fork_count).map(|numbers| (numbers, true));
         let batches = batches.chain(split_numbers(self.purged_count).map(|numbers| (numbers, false)));
         let upload_batch = |(numbers, is_live): (Range<u32>, bool)| {

@@ -19,6 +19,17 @@ async fn routers_share_objects_that_are_spread_over_all_shards() {
 }
 
 #[tokio::test]
+async fn bulk_insertion_stores_each_object_on_its_own_shard() {
+    let fixture = Fixture::start(3).await;
+    let objects = Vec::from_iter((0..30).map(|index| (format!("packs/{index}"), format!("body {index}").into())));
+    fixture.control.insert_objects(wakedisk_dev_store::DEFAULT_BUCKET, &objects).await.unwrap();
+    assert_eq!(fixture.control.get_counters().await.unwrap().object_count, 30);
+    for (key, body) in objects {
+        assert_eq!(fixture.backend.get(&key, None).await.unwrap().bytes, body);
+    }
+}
+
+#[tokio::test]
 async fn requests_that_assume_another_shard_layout_are_rejected() {
     let fixture = Fixture::start(2).await;
     fixture.backend.list("", None, 1).await.unwrap();

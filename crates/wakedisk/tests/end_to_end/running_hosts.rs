@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -36,6 +37,23 @@ async fn benchmarks_take_over_from_a_host_that_is_killed() {
         assert!(output.status.success(), "{log}");
         assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["figures"][figure]["count"], 2);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fleet_benchmark_takes_every_disk_through_each_phase() {
+    let fixture = Fixture::start(StoreKind::DevStore, 3).await;
+    let [api_url, standby_url, reader_url] =
+        [0, 1, 2].map(|index| fixture.get_host(index).client().api_url().to_owned());
+    let start_at = (SystemTime::now() + Duration::from_secs(8)).duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let options = format!(
+        "bench fleet --disks=2 --rate=20 --start-at={start_at} --wake-duration=1s --steady-duration=2s --recovery-duration=0s \
+         --sleep-duration=0s --api={api_url} --standby-api={standby_url} --reader-api={reader_url}"
+    );
+    let report = read_json(&mut fixture.build_client_command(0, &Vec::from_iter(options.split(' '))));
+    for phase in ["wake", "recovery", "sleep", "verification"] {
+        assert_eq!(report["figures"][format!("{phase}_finished_ms")]["count"], 2, "phase={phase}");
+    }
+    assert!(report["figures"]["verified_block_count"].as_f64().unwrap() >= 2.0, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
