@@ -17,6 +17,7 @@ pub struct FaultyDevice {
 struct Faults {
     is_stalled: bool,
     error: Option<BlockError>,
+    is_unresumable: bool,
 }
 
 impl FaultyDevice {
@@ -35,6 +36,11 @@ impl FaultyDevice {
 
     pub fn set_error(&self, error: Option<BlockError>) {
         self.faults.send_modify(|faults| faults.error = error);
+    }
+
+    /// Returns the latest value of [`BlockDevice::set_crash_resumable`].
+    pub fn is_crash_resumable(&self) -> bool {
+        !self.faults.borrow().is_unresumable
     }
 
     /// The number of requests that have ever reached the device.
@@ -83,5 +89,9 @@ impl BlockDevice for FaultyDevice {
     async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError> {
         self.apply_faults().await?;
         self.memory.get_extents(offset, length).await
+    }
+
+    fn set_crash_resumable(&self, is_resumable: bool) {
+        self.faults.send_modify(|faults| faults.is_unresumable = !is_resumable);
     }
 }

@@ -85,6 +85,9 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Reports that a client has left, and that its requests have ended. Any request may still follow.
     fn record_disconnection(&self) {}
 
+    /// While `is_resumable` is false, a crash would lose the guest's protocol state, so no later server may let it continue.
+    fn set_crash_resumable(&self, _is_resumable: bool) {}
+
     /// Reports that the guest's protocol state is lost, so that no later server may let it continue.
     async fn abandon_guest(&self) {}
 }

@@ -21,11 +21,12 @@ use virtio_queue::{Queue, QueueState};
 use wakedisk_export::Descriptor;
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
+use crate::inflight::InflightRegion;
 use crate::memory::{MAX_REGION_COUNT, MemoryTable};
 use crate::memory_fault::MemoryFault;
 use crate::queue::{QueueSetup, SharedBudget, serve_queue};
 use crate::request::Disk;
-use crate::session::{DeviceConfig, RingConfig};
+use crate::session::{DeviceConfig, InflightConfig, RingConfig};
 
 const UNSUPPORTED: Error = Error::InvalidOperation("the message is not supported");
 
@@ -39,6 +40,7 @@ pub struct Controller {
     features: u64,
     protocol_features: u64,
     memory: MemoryTable,
+    inflight: Option<InflightRegion>,
     rings: BTreeMap<u32, RingConfig>,
     /// The running queues. Each returns the index of its next available request.
     tasks: BTreeMap<u32, (CancellationToken, JoinHandle<u16>)>,
@@ -63,6 +65,7 @@ impl Controller {
             features: 0,
             protocol_features: 0,
             memory: MemoryTable::default(),
+            inflight: None,
             rings: BTreeMap::new(),
             tasks: BTreeMap::new(),
         }
@@ -78,7 +81,8 @@ impl Controller {
             let mut this = controller.lock().expect("a panic aborts the process");
             let Self { features, protocol_features, .. } = *this;
             let (regions, rings) = (this.memory.regions().to_vec(), this.rings.clone());
-            (DeviceConfig { features, protocol_features, regions, rings }, std::mem::take(&mut this.tasks))
+            let inflight = this.inflight.as_ref().map(|region| region.config.clone());
+            (DeviceConfig { features, protocol_features, regions, rings, inflight }, std::mem::take(&mut this.tasks))
         };
         for (index, (_, task)) in tasks {
             config.rings.entry(index).or_default().next_available_index = task.await?;
@@ -91,6 +95,7 @@ impl Controller {
         self.update_device(|controller| {
             (controller.features, controller.protocol_features) = (config.features, config.protocol_features);
             controller.rings = config.rings;
+            controller.inflight = config.inflight.map(InflightRegion::open).transpose()?;
             config.regions.iter().try_for_each(|region| controller.memory.restore_region(region))
         })
     }
@@ -148,6 +153,7 @@ impl Controller {
             memory: self.memory.memory().clone(),
             _memory_guards: self.memory.share_guards(),
             memory_fault: self.memory.fault.clone(),
+            inflight_table: self.inflight.as_ref().and_then(|region| region.get_table(index, ring.size)),
             disk: self.disk.clone(),
             budget: self.budget.clone(),
             cancellation: self.cancellation.clone(),
@@ -173,6 +179,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
     fn reset_device(&mut self) -> Result<()> {
         self.update_device(|controller| {
             controller.rings.clear();
+            controller.inflight = None;
             controller.features = 0;
             Ok(())
         })
@@ -196,6 +203,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
         Ok(VhostUserProtocolFeatures::MQ
             | VhostUserProtocolFeatures::CONFIG
             | VhostUserProtocolFeatures::BACKEND_REQ
+            | VhostUserProtocolFeatures::INFLIGHT_SHMFD
             | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS)
     }
 
@@ -307,12 +315,16 @@ impl VhostUserBackendReqHandlerMut for Controller {
         Err(UNSUPPORTED)
     }
 
-    fn get_inflight_fd(&mut self, _inflight: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
-        Err(UNSUPPORTED)
+    fn get_inflight_fd(&mut self, request: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
+        let region = InflightRegion::create(request.num_queues, request.queue_size).map_err(Error::ReqHandlerError)?;
+        let reply = VhostUserInflight::new(region.size() as u64, 0, request.num_queues, request.queue_size);
+        Ok((reply, region.config.file.duplicate().map_err(Error::ReqHandlerError)?))
     }
 
-    fn set_inflight_fd(&mut self, _inflight: &VhostUserInflight, _file: File) -> Result<()> {
-        Err(UNSUPPORTED)
+    fn set_inflight_fd(&mut self, request: &VhostUserInflight, file: File) -> Result<()> {
+        let file = Descriptor::new(Descriptor::set_close_on_exec(file));
+        let config = InflightConfig { file, queue_count: request.num_queues, queue_size: request.queue_size };
+        self.update_device(|controller| InflightRegion::open(config).map(|region| controller.inflight = Some(region)))
     }
 
     fn set_device_state_fd(

@@ -6,6 +6,7 @@
 mod client;
 mod config;
 mod control;
+mod inflight;
 mod memory;
 mod memory_fault;
 mod queue;

@@ -21,7 +21,7 @@ static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 #[derive(Default)]
 pub struct MemoryFault {
     has_occurred: AtomicBool,
-    /// Whether a used ring may lack a request although it has a later one. Its index then cannot say where to resume.
+    /// Whether a used ring may lack a request although it has a later one. Only an inflight region could say which.
     pub has_used_ring_gap: AtomicBool,
     /// Cancelled by the first failed check, since the handler cannot wake a task.
     detection: CancellationToken,

@@ -1,8 +1,8 @@
 //! The task that serves one virtqueue.
 //!
-//! A queue always drains before it stops, and a guest is never reconnected after a crash. Every request taken from the
-//! available ring is therefore in the used ring, whose index alone says where to resume. Only a memory fault can break
-//! this: see [`MemoryFault::has_used_ring_gap`].
+//! A queue starts with the requests that its inflight region lists, and continues after them and those in the used ring.
+//! It always drains before it stops, so only a crash or a memory fault leaves such requests. If the VMM keeps no region,
+//! its guest cannot continue after either while the used ring has a gap: see [`UntrackedGap`].
 
 use std::fs::File;
 use std::future::poll_fn;
@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
+use az::StrictAs;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -22,8 +23,9 @@ use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestMemoryMmap;
 use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
 
+use crate::inflight::{InflightTable, RecoveredRing};
 use crate::memory_fault::{MemoryFault, RegionGuard};
-use crate::request::{Disk, Failure, Operation, Request, execute_operation};
+use crate::request::{Disk, Failure, Operation, Request, UntrackedGap, execute_operation};
 
 /// How long an empty queue is polled, if its last request arrived within this time. See journal/vhost.md.
 const POLLING_PERIOD: Duration = Duration::from_micros(150);
@@ -41,6 +43,7 @@ pub struct QueueSetup {
     pub _memory_guards: Vec<Arc<RegionGuard>>,
     /// Must be checked between reading a request and changing the disk, and before reporting a request as used.
     pub memory_fault: Arc<MemoryFault>,
+    pub inflight_table: Option<InflightTable>,
     pub disk: Arc<Disk>,
     pub budget: Arc<SharedBudget>,
     /// Fails the requests in flight once the VMM has hung up.
@@ -61,6 +64,9 @@ struct Completion {
 struct Worker {
     setup: QueueSetup,
     in_flight: InFlightRequests<Completion>,
+    /// The requests that an earlier server took and did not complete, until all have started.
+    recovered: Option<RecoveredRing>,
+    gap: Option<UntrackedGap>,
     /// Holds the data of inline requests while the queue is busy.
     buffer: Vec<u8>,
     has_unsignaled_completions: bool,
@@ -86,6 +92,8 @@ pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
     let mut worker = Worker {
         setup,
         in_flight: InFlightRequests::default(),
+        recovered: None,
+        gap: None,
         buffer: Vec::new(),
         has_unsignaled_completions: false,
         sequence_number: 0,
@@ -93,7 +101,11 @@ pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
         idle_since: None,
         is_polling_useful: false,
     };
-    if let Some(Err(error)) = stop.run_until_cancelled(worker.serve_requests()).await {
+    let result = async {
+        worker.resume_queue().await?;
+        stop.run_until_cancelled(worker.serve_requests()).await.unwrap_or(Ok(()))
+    };
+    if let Err(error) = result.await {
         let error = worker.setup.memory_fault.check_accesses().err().unwrap_or(error);
         tracing::warn!(%error, "stopped a virtqueue until the guest resets the device");
     }
@@ -105,18 +117,42 @@ pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
 }
 
 impl Worker {
-    async fn serve_requests(&mut self) -> io::Result<()> {
-        let QueueSetup { queue, memory, kick, .. } = &mut self.setup;
+    /// Starts the requests that an earlier server left in flight. A stop waits for this, since a VMM may discard the
+    /// inflight region of a stopped queue.
+    async fn resume_queue(&mut self) -> io::Result<()> {
+        let QueueSetup { queue, memory, memory_fault, inflight_table, .. } = &mut self.setup;
         if !queue.is_valid(memory) {
             return Err(io::Error::other("the rings are outside guest memory"));
         }
-        // SAFETY: the `Arc` keeps the file open, and a `File` never changes its descriptor.
-        let kick = unsafe { AsyncFd::register_with_interest(kick.clone(), Interest::READABLE) }?;
-        let used_index = queue.used_idx(memory, Ordering::Acquire).map_err(io::Error::other)?.0;
-        queue.set_next_avail(used_index);
-        queue.set_next_used(used_index);
+        let used_index = queue.used_idx(memory, Ordering::Acquire).map_err(io::Error::other)?;
+        let pending_count = (queue.avail_idx(memory, Ordering::Acquire).map_err(io::Error::other)? - used_index).0;
+        memory_fault.check_accesses()?;
+        let head_indexes = inflight_table.as_ref().map_or(Vec::new(), |table| table.recover_requests(used_index.0));
+        let recovered_count = head_indexes.len().strict_as::<u16>();
+        if recovered_count > pending_count {
+            let message =
+                format!("the inflight region lists {recovered_count} requests, and the rings {pending_count}");
+            return Err(io::Error::other(message));
+        }
+        queue.set_next_avail(used_index.0.wrapping_add(recovered_count));
+        queue.set_next_used(used_index.0);
+        if recovered_count > 0 {
+            self.recovered = Some(RecoveredRing::new(queue, memory, &head_indexes)?);
+        }
+        while self.recovered.as_ref().is_some_and(RecoveredRing::has_requests) {
+            if self.start_request()? != Progress::Advanced {
+                let completion = self.in_flight.wait_for_next().await;
+                self.finish_request(completion.ok_or_else(|| io::Error::other("cannot read a recovered request"))?)?;
+            }
+        }
+        self.recovered = None;
         // The previous notification may have gone to a descriptor that the VMM has since replaced.
-        self.write_call()?;
+        self.write_call()
+    }
+
+    async fn serve_requests(&mut self) -> io::Result<()> {
+        // SAFETY: the `Arc` keeps the file open, and a `File` never changes its descriptor.
+        let kick = unsafe { AsyncFd::register_with_interest(self.setup.kick.clone(), Interest::READABLE) }?;
         loop {
             poll_fn(|context| self.poll_time_slice(context, &kick)).await?;
             tokio::task::yield_now().await;
@@ -188,11 +224,13 @@ impl Worker {
     fn start_request(&mut self) -> io::Result<Progress> {
         let QueueSetup { queue, memory, memory_fault, disk, is_write_through, .. } = &mut self.setup;
         let memory = &*memory;
+        let (queue, ring_memory) =
+            self.recovered.as_mut().map_or((queue, memory), |ring| (&mut ring.queue, &ring.memory));
         // Only a guest that submits a descriptor twice has more requests than this.
         if self.in_flight.len() >= queue.size().into() {
             return Ok(Progress::Throttled);
         }
-        let Some(chain) = queue.iter(memory).map_err(io::Error::other)?.next() else { return Ok(Progress::Empty) };
+        let Some(chain) = queue.iter(ring_memory).map_err(io::Error::other)?.next() else { return Ok(Progress::Empty) };
         let head_index = chain.head_index();
         self.sequence_number += 1;
         // Without a status byte, the guest could take a request that was never executed for a success.
@@ -234,7 +272,7 @@ impl Worker {
     ) -> io::Result<Progress> {
         let reserved_bytes = operation.get_payload_length() + request.get_overhead_bytes();
         if !self.try_reserve(reserved_bytes) {
-            self.setup.queue.go_to_previous_position();
+            self.recovered.as_mut().map_or(&mut self.setup.queue, |ring| &mut ring.queue).go_to_previous_position();
             return Ok(Progress::Throttled);
         }
         let payload = match (payload, operation) {
@@ -244,7 +282,11 @@ impl Worker {
             }
             (payload, _) => Ok(payload.unwrap_or_default()),
         };
-        let payload = self.setup.memory_fault.check_accesses().map_err(|_| Failure::Io).and(payload);
+        let access_result = self.setup.memory_fault.check_accesses().map_err(|_| Failure::Io);
+        if let (Some(table), Ok(())) = (&self.setup.inflight_table, access_result) {
+            table.record_start(head_index, self.sequence_number);
+        }
+        let payload = access_result.and(payload);
         let (disk, is_write_through) = (self.setup.disk.clone(), self.setup.is_write_through);
         let execution = async move {
             execute_operation(disk, operation, payload?, is_write_through).map_err(|_| Failure::Io).await
@@ -288,16 +330,31 @@ impl Worker {
         self.check_completion(sequence_number)?;
         self.has_unsignaled_completions = true;
         self.max_used_sequence_number = self.max_used_sequence_number.max(sequence_number);
-        self.setup.queue.add_used(&self.setup.memory, head_index, written_length).map_err(io::Error::other)?;
-        // The entry may have gone to the memory that replaced the guest's.
-        self.check_completion(sequence_number)
+        let QueueSetup { queue, memory, memory_fault, inflight_table, disk, .. } = &mut self.setup;
+        let used_index = queue.next_used();
+        let mut add_used = || {
+            queue.add_used(memory, head_index, written_length).map_err(io::Error::other)?;
+            // The entry may have gone to the memory that replaced the guest's.
+            memory_fault.check_accesses()
+        };
+        if let Some(table) = inflight_table {
+            return table.record_completion(head_index, used_index, add_used);
+        }
+        if !self.in_flight.is_empty() {
+            self.gap.get_or_insert_with(|| UntrackedGap::new(disk.clone()));
+        }
+        let result = add_used();
+        self.check_completion(sequence_number).and(result)?;
+        self.gap.take_if(|_| self.in_flight.is_empty());
+        Ok(())
     }
 
     /// Fails if the guest may not see the completion of the request `sequence_number`.
     fn check_completion(&self, sequence_number: u64) -> io::Result<()> {
         let fault = &self.setup.memory_fault;
         fault.check_accesses().inspect_err(|_| {
-            fault.has_used_ring_gap.fetch_or(sequence_number < self.max_used_sequence_number, Ordering::SeqCst);
+            let has_gap = self.setup.inflight_table.is_none() && sequence_number < self.max_used_sequence_number;
+            fault.has_used_ring_gap.fetch_or(has_gap, Ordering::SeqCst);
         })
     }
 

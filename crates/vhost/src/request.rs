@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use az::StrictAs;
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use virtio_bindings::virtio_blk::*;
 use virtio_queue::desc::split::Descriptor;
@@ -23,11 +24,36 @@ const RANGE_SIZE: usize = 16;
 pub struct Disk {
     pub device: Arc<dyn BlockDevice>,
     serial: Bytes,
+    /// The number of [`UntrackedGap`] values.
+    gap_count: Mutex<usize>,
+}
+
+/// Exists while a used ring may lack a request although it has a later one, and no inflight region lists that request.
+pub struct UntrackedGap(Arc<Disk>);
+
+impl UntrackedGap {
+    pub fn new(disk: Arc<Disk>) -> Self {
+        disk.add_to_gap_count(1);
+        Self(disk)
+    }
+}
+
+impl Drop for UntrackedGap {
+    fn drop(&mut self) {
+        self.0.add_to_gap_count(-1);
+    }
 }
 
 impl Disk {
     pub fn new(device: Arc<dyn BlockDevice>, serial: &str) -> Self {
-        Self { device, serial: serial.bytes().chain(std::iter::repeat(0)).take(VIRTIO_BLK_ID_BYTES as usize).collect() }
+        let serial = serial.bytes().chain(std::iter::repeat(0)).take(VIRTIO_BLK_ID_BYTES as usize).collect();
+        Self { device, serial, gap_count: Mutex::new(0) }
+    }
+
+    fn add_to_gap_count(&self, difference: isize) {
+        let mut gap_count = self.gap_count.lock();
+        *gap_count = gap_count.strict_add_signed(difference);
+        self.device.set_crash_resumable(*gap_count == 0);
     }
 }
 

@@ -20,6 +20,15 @@ pub struct DeviceConfig {
     pub protocol_features: u64,
     pub regions: Vec<Region>,
     pub rings: BTreeMap<u32, RingConfig>,
+    #[serde(default)]
+    pub inflight: Option<InflightConfig>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InflightConfig {
+    pub file: Descriptor,
+    pub queue_count: u16,
+    pub queue_size: u16,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

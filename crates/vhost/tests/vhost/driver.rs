@@ -2,14 +2,14 @@
 
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use az::StrictAs;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
-use vhost::vhost_user::message::VhostUserHeaderFlag;
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE};
@@ -58,6 +58,8 @@ pub struct Guest {
     pub memory_file: Arc<std::fs::File>,
     pub memory: GuestMemoryMmap,
     pub queues: Vec<GuestQueue>,
+    /// If this is set, the first connection fills it, and every connection passes it to the server.
+    pub inflight_region: Option<OnceLock<(VhostUserInflight, std::fs::File)>>,
 }
 
 pub struct GuestQueue {
@@ -66,7 +68,7 @@ pub struct GuestQueue {
     kick: EventFd,
     pub call: EventFd,
     available_index: u16,
-    next_descriptor_index: u16,
+    pub next_descriptor_index: u16,
 }
 
 /// The address, length and device-writability of a buffer.
@@ -87,7 +89,7 @@ impl Guest {
             available_index: 0,
             next_descriptor_index: 0,
         };
-        Self { queues: (0..queue_count).map(create_queue).collect(), memory_file, memory }
+        Self { queues: (0..queue_count).map(create_queue).collect(), memory_file, memory, inflight_region: None }
     }
 
     pub fn get_region(&self) -> VhostUserMemoryRegionInfo {
@@ -108,6 +110,11 @@ impl Guest {
         let protocol_features = frontend.get_protocol_features()?;
         frontend.set_protocol_features(protocol_features)?;
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
+        if let Some(region) = &self.inflight_region {
+            let request = VhostUserInflight::new(0, 0, self.queues.len().strict_as(), QUEUE_SIZE);
+            let (description, file) = region.get_or_init(|| frontend.get_inflight_fd(&request).unwrap());
+            frontend.set_inflight_fd(description, file.as_raw_fd())?;
+        }
         frontend.set_mem_table(&[self.get_region()])?;
         for (index, queue) in self.queues.iter().enumerate() {
             let addresses = VringConfigData {
@@ -178,6 +185,12 @@ impl GuestQueue {
 
     pub fn get_used_index(&self) -> u16 {
         self.memory.load(GuestAddress(self.base_address + Self::USED_OFFSET + 2), Ordering::SeqCst).unwrap()
+    }
+
+    /// Returns the first descriptor of the request at `used_index`.
+    pub fn get_used_head(&self, used_index: u16) -> u32 {
+        let offset = Self::USED_OFFSET + 4 + u64::from(used_index % QUEUE_SIZE) * 8;
+        self.memory.read_obj(GuestAddress(self.base_address + offset)).unwrap()
     }
 
     pub fn wait_until_idle(&self) {

@@ -1,5 +1,6 @@
 //! Tests of the vhost-user-blk server, through libblkio and through a driver that builds arbitrary descriptors.
 
+mod crashes;
 mod driver;
 mod fuzz;
 mod lifecycle;
