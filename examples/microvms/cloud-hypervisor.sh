@@ -4,6 +4,7 @@
 set -eu
 PROTOCOL=vhost-user-blk
 WAKE_FLAGS=''
+SCENARIOS='move|crash|restart|upgrade|resize'
 # shellcheck source=examples/microvms/scenarios.sh
 . "$(dirname "$0")/scenarios.sh"
 api_socket=$directory/api.sock
@@ -41,5 +42,23 @@ restore_guest() {
 
 # wakedisk notifies the VMM itself.
 announce_size() { :; }
+
+run_move() {
+  start_committing_guest
+  save_guest
+  stop_guest
+  # Store this with the memory snapshot, which is valid only with exactly this content.
+  content_version=$(wakedisk sleep agent --json | jq -er .content_version)
+  wake_disk host-1 --if-content-version "$content_version"
+  restore_guest
+  wait_for_two_commits
+  stop_guest
+
+  wakedisk sleep agent >/dev/null
+  wakedisk wake agent --if-content-version "$content_version" --json 2>/dev/null | grep -q content_changed
+  echo 'the memory snapshot is now outdated, and a second resumption is refused'
+  wake_disk host-0
+  verify_commits
+}
 
 run_scenario "$@"

@@ -1,6 +1,6 @@
 # shellcheck shell=dash
 # What a platform does with a microVM's disk, on a temporary cluster of two hosts. The script that sources this file sets
-# PROTOCOL and WAKE_FLAGS, and defines the VMM's part: boot_guest, save_guest, restore_guest and announce_size.
+# PROTOCOL, WAKE_FLAGS and SCENARIOS, and defines the VMM's part: boot_guest, release_vmm, announce_size and run_move.
 #
 # The guest is the one that crates/wakedisk/tests/guest/prepare.sh builds. It prints `committed N.` after each durable
 # commit to SQLite and git.
@@ -13,7 +13,7 @@ KERNEL_ARGUMENTS='console=ttyS0 rdinit=/init.sh quiet reboot=k panic=-1 no_timer
 
 directory=$(mktemp -d)
 console=$directory/console
-vmm_pid='' store_pid='' host_pids=''
+vm=agent vmm_pid='' store_pid='' host_pids=''
 export AWS_ACCESS_KEY_ID=example AWS_SECRET_ACCESS_KEY=wakedisk-secret AWS_REGION=us-east-1 AWS_ALLOW_HTTP=true
 WAKEDISK_TOKEN=$(head -c 16 /dev/urandom | md5sum | cut -c 1-32)
 export WAKEDISK_TOKEN WAKEDISK_API AWS_ENDPOINT_URL
@@ -21,10 +21,11 @@ export WAKEDISK_TOKEN WAKEDISK_API AWS_ENDPOINT_URL
 clean_up() {
   [ "$?" = 0 ] || tail -n 30 "$console" "$directory"/*.log
   set +e
-  stop_guest
-  wakedisk sleep agent >/dev/null
   # shellcheck disable=SC2086 # One argument per process.
   kill -KILL $host_pids "$store_pid" 2>/dev/null
+  # The requests to a file would wait for the next daemon.
+  awk -v prefix="$directory/host-" 'index($2, prefix) == 1 { print $2 }' /proc/mounts | xargs -r -n 1 umount -f -l
+  stop_guest
   wait
   rm -rf "$directory"
 }
@@ -65,9 +66,9 @@ stop_guest() {
 # Wakes the disk on the host $1, and sets disk_path to its socket or file. The other arguments are flags.
 wake_disk() {
   # shellcheck disable=SC2086 # One argument per flag.
-  wakedisk wake agent --protocol "$PROTOCOL" $WAKE_FLAGS --json --on "$@" >"$directory/attachment.json"
+  wakedisk wake "$vm" --protocol "$PROTOCOL" $WAKE_FLAGS --json --on "$@" >"$directory/attachment.json"
   disk_path=$(jq -r '.file_path // .socket_path' "$directory/attachment.json")
-  echo "awake on $1 at $disk_path"
+  echo "$vm is awake on $1 at $disk_path"
 }
 
 get_commit_count() {
@@ -95,32 +96,26 @@ verify_commits() {
   echo "the disk is consistent, and has all $commit_count commits"
 }
 
-run_move() {
-  start_committing_guest
-  save_guest
-  stop_guest
-  # Store this with the memory snapshot, which is valid only with exactly this content.
-  content_version=$(wakedisk sleep agent --json | jq -er .content_version)
-  wake_disk host-1 --if-content-version "$content_version"
-  restore_guest
-  wait_for_two_commits
-  stop_guest
-
-  wakedisk sleep agent >/dev/null
-  wakedisk wake agent --if-content-version "$content_version" --json 2>/dev/null | grep -q content_changed
-  echo 'the memory snapshot is now outdated, and a second resumption is refused'
-  wake_disk host-0
-  verify_commits
-}
-
 run_crash() {
   start_committing_guest
   kill -KILL "$host_pid"
   host_pids=${host_pids% *}
   WAKEDISK_API=$(wait_for_url "$directory/host-1.out")
   wake_disk host-1 --force
-  # The guest cannot continue. The daemon's next start removes its socket.
+  # The disk has been woken elsewhere, so the daemon's next start refuses the guest.
   start_host host-0
+  stop_guest
+  verify_commits
+}
+
+run_restart() {
+  start_committing_guest
+  kill -KILL "$host_pid"
+  wait "$host_pid" || true
+  host_pids=${host_pids% *}
+  start_host host-0
+  wait_for_two_commits
+  if grep -i 'I/O error' "$console"; then exit 1; fi
   stop_guest
   verify_commits
 }
@@ -152,9 +147,9 @@ run_resize() {
 }
 
 run_scenario() {
-  case ${1:-} in
-  move | crash | upgrade | resize) ;;
-  *) echo "usage: $0 move|crash|upgrade|resize" >&2 && rmdir "$directory" && exit 2 ;;
+  case "|$SCENARIOS|" in
+  *"|${1:-}|"*) ;;
+  *) echo "usage: $0 $SCENARIOS" >&2 && rmdir "$directory" && exit 2 ;;
   esac
   trap clean_up EXIT
   wakedisk dev-store --listen 127.0.0.1:0 "${STORE_OPTION:---profile=standard}" >"$directory/store.log" 2>&1 &

@@ -185,6 +185,9 @@ pub struct ExportStatus {
     /// Each write completes only once it is durable: a `file` without `write_cache`.
     #[serde(default)]
     pub is_write_through: bool,
+    /// The disk was woken with `mappable`.
+    #[serde(default)]
+    pub is_mappable: bool,
     /// The age of the oldest write that no flush has followed. Null if there is none.
     #[serde(default)]
     pub oldest_unflushed_write_seconds: Option<u64>,
@@ -259,6 +262,10 @@ pub struct WakeRequest {
     /// Otherwise each write completes once it is durable. The other protocols always have a write cache.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub write_cache: bool,
+    /// For the protocol `file`: the disk holds a memory snapshot, which the VMM maps privately and overwrites in place.
+    /// Implies `write_cache`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub mappable: bool,
     /// The name or id of a user of the host who may open the socket besides the daemon's own user, or who owns the file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,

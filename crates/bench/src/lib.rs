@@ -16,6 +16,7 @@ mod io;
 mod jobs;
 pub mod load;
 mod log_servers;
+mod memory;
 mod merge;
 mod operation;
 mod populate;
@@ -60,6 +61,8 @@ enum Benchmark {
     Wake(Box<wake::WakeArgs>),
     /// Sequential throughput, and warm random 4 KiB reads and writes
     Io(Box<io::IoArgs>),
+    /// Resumption from a memory snapshot on a new host, and the upload of the next one. Needs root
+    Memory(Box<memory::MemoryArgs>),
     /// Cached reads, scattered writes, a drain, a cold sequential read and fsck, on aged disks
     Index(Box<index::IndexArgs>),
     /// Recovery from the failure of a host or the store, under load
@@ -111,6 +114,7 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Jobs(args) => jobs::run(*args).await?,
         Benchmark::Wake(args) => wake::run(*args).await?,
         Benchmark::Io(args) => io::run(*args).await?,
+        Benchmark::Memory(args) => memory::run(*args).await?,
         Benchmark::Index(args) => index::run(*args).await?,
         Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::ZoneLoss(args) => zone_loss::run(*args).await?,

@@ -9,6 +9,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::mount::UnmountFlags;
 use wakedisk_api::{Client, TOKEN_VARIABLE};
 
 use crate::{Cluster, LOG_STORE_BUCKETS, Process, ReservedPort, StoreAccess, ZONES};
@@ -115,17 +116,18 @@ impl Host {
         self.get_process().kill();
     }
 
-    /// Lets the host's directory be deleted without waiting for its mount service.
+    /// Fails the requests to the host's files, which would wait for its next process, and lets its directory be deleted.
     pub(crate) fn unmount_files(&self) {
         for entry in fs::read_dir(self.get_socket_directory().join("files")).into_iter().flatten().flatten() {
             // A failure means that the service has removed the file.
-            let _ = rustix::mount::unmount(entry.path(), rustix::mount::UnmountFlags::DETACH);
+            let _ = rustix::mount::unmount(entry.path(), UnmountFlags::FORCE | UnmountFlags::DETACH);
         }
     }
 
     /// Kills the host and deletes its cache, as the loss of its machine would.
     pub fn destroy(&self) -> Result<()> {
         self.kill();
+        self.unmount_files();
         self.wipe_cache()
     }
 

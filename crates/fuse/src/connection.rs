@@ -4,19 +4,27 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
 use wakedisk_export::Descriptor;
 
 use crate::protocol::{
-    FUSE_NOTIFY_INVAL_INODE, FUSE_NOTIFY_STORE, encode_attribute_invalidation, encode_header, encode_size_extension,
+    FUSE_NOTIFY_INVAL_INODE, FUSE_NOTIFY_RESEND, FUSE_NOTIFY_STORE, encode_attribute_invalidation, encode_header,
+    encode_size_extension,
 };
 
 /// The kernel reports an ended connection only as an error.
 const INTEREST: Interest = Interest::READABLE.add(Interest::ERROR);
 
 pub struct Connection(AsyncFd<Arc<File>>);
+
+/// Returns whether the file of the connection `descriptor` is unmounted and closed, or the connection is aborted.
+pub fn has_ended(descriptor: &Descriptor) -> bool {
+    let mut descriptors = [PollFd::new(&descriptor.0, PollFlags::empty())];
+    poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+}
 
 impl Connection {
     /// `descriptor` must be non-blocking.
@@ -51,6 +59,11 @@ impl Connection {
         // A loop device, and an asynchronous read, use the kernel's copy of the size without revalidating it.
         self.send_message(0, FUSE_NOTIFY_STORE, &encode_size_extension(size));
         self.send_message(0, FUSE_NOTIFY_INVAL_INODE, &encode_attribute_invalidation());
+    }
+
+    /// Queues again the requests that have been read and not answered.
+    pub fn request_resend(&self) {
+        self.send_message(0, FUSE_NOTIFY_RESEND, &[]);
     }
 
     fn send_message(&self, unique: u64, status: i32, body: &[u8]) {

@@ -1,6 +1,7 @@
 //! What each operation on the file does to the device. The file behaves like a block device: its size is fixed.
 
 use std::cell::RefCell;
+use std::io;
 use std::sync::Arc;
 
 use az::{SaturatingAs, StrictAs};
@@ -15,23 +16,35 @@ use wakedisk_export::MAX_INLINE_SIZE;
 
 use crate::mount::Owner;
 use crate::protocol::*;
+use crate::state::{State, StateFile};
 
 thread_local! {
     /// For reads that complete inline. A connection therefore holds no buffer while it is idle.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_INLINE_SIZE]);
 }
 
+/// What a page fault reads of a mappable file, around its page. More would fill the access history with chunks that the
+/// guest does not use. See `journal/memory-snapshots.md`.
+const MAPPABLE_READAHEAD_SIZE: u32 = 32 << 10;
+
+#[derive(Debug, Clone, Copy)]
+pub struct FileOptions {
+    pub owner: Owner,
+    /// Whether the file is mostly read through private mappings.
+    pub is_mappable: bool,
+}
+
 #[derive(Clone, Copy)]
-pub struct Opens {
-    /// The open file descriptions, including those that only a mapping or a loop device keeps.
-    pub count: u64,
-    pub is_refused: bool,
+pub struct Status {
+    pub state: State,
+    pub are_opens_refused: bool,
 }
 
 pub struct DeviceFile {
     pub device: Arc<dyn BlockDevice>,
-    pub owner: Owner,
-    pub opens: watch::Sender<Opens>,
+    options: FileOptions,
+    pub status: watch::Sender<Status>,
+    state_file: StateFile,
 }
 
 /// A request that waits for the device.
@@ -42,10 +55,25 @@ pub struct PendingRequest {
 }
 
 impl DeviceFile {
-    /// Either calls `send_reply`, unless `operation` takes no reply, or returns the request.
+    pub fn new(device: Arc<dyn BlockDevice>, options: FileOptions, state_file: StateFile) -> io::Result<Self> {
+        let status = watch::Sender::new(Status { state: state_file.read_state()?, are_opens_refused: false });
+        Ok(Self { device, options, status, state_file })
+    }
+
+    /// Applies `update`, and stores the result for the next server.
+    pub fn update_status<T>(&self, update: impl FnOnce(&mut Status) -> T) -> T {
+        let mut result = None;
+        self.status.send_modify(|status| {
+            result = Some(update(status));
+            self.state_file.write_state(&status.state);
+        });
+        result.expect("send_modify calls its argument")
+    }
+
+    /// Either calls `send_reply`, unless the request takes no reply, or returns it.
     pub fn start_operation(
         &self,
-        operation: Operation,
+        Request { unique, operation }: Request,
         send_reply: impl FnOnce(Result<&[u8], Errno>),
     ) -> Option<PendingRequest> {
         let result = match operation {
@@ -62,19 +90,17 @@ impl DeviceFile {
                 }
                 Err(error) => Err(error),
             },
-            Operation::Init { is_supported: true, max_readahead, flags } => Ok(encode_init_reply(max_readahead, flags)),
+            Operation::Init { is_supported: true, max_readahead, flags, can_resend } => {
+                self.update_status(|status| status.state.can_resend = can_resend);
+                let max_readahead = if self.options.is_mappable { MAPPABLE_READAHEAD_SIZE } else { max_readahead };
+                Ok(encode_init_reply(max_readahead, flags))
+            }
             Operation::Init { .. } => Err(Errno::PROTO),
-            Operation::GetAttributes => Ok(encode_attributes(self.device.size(), self.owner)),
+            Operation::GetAttributes => Ok(encode_attributes(self.device.size(), self.options.owner)),
             Operation::SetAttributes(changes) => self.check_attribute_changes(&changes),
             Operation::GetFilesystemStatus => Ok(encode_filesystem_status()),
-            Operation::Open => self.add_open(),
-            Operation::Release => {
-                self.opens.send_modify(|opens| opens.count = opens.count.saturating_sub(1));
-                if self.opens.borrow().count == 0 {
-                    self.device.record_disconnection();
-                }
-                Ok(Vec::new())
-            }
+            Operation::Open => self.change_open_count(unique, 1).map(|()| encode_open_reply()),
+            Operation::Release => self.change_open_count(unique, -1).map(|()| Vec::new()),
             Operation::Ignored => return None,
             Operation::Unsupported => Err(Errno::NOSYS),
             Operation::Malformed => Err(Errno::INVAL),
@@ -83,28 +109,33 @@ impl DeviceFile {
         None
     }
 
-    fn add_open(&self) -> Result<Vec<u8>, Errno> {
-        let mut previous = Opens { count: 0, is_refused: true };
-        self.opens.send_modify(|opens| {
-            previous = *opens;
-            opens.count += u64::from(!opens.is_refused);
-        });
-        if previous.is_refused {
-            return Err(Errno::BUSY);
-        } else if previous.count == 0 {
-            self.device.record_new_client();
+    /// Counts the request `unique` once, even if a crashed server has counted it before.
+    fn change_open_count(&self, unique: u64, difference: i64) -> Result<(), Errno> {
+        let request = unique & !FUSE_UNIQUE_RESEND;
+        let open_count = self.update_status(|Status { state, are_opens_refused }| {
+            if *are_opens_refused && difference > 0 {
+                return Err(Errno::BUSY);
+            } else if std::mem::replace(&mut state.last_counted_request, request) != request {
+                state.open_count = state.open_count.saturating_add_signed(difference);
+            }
+            Ok(state.open_count)
+        })?;
+        match (open_count, difference) {
+            (0, _) => self.device.record_disconnection(),
+            (1, 1) => self.device.record_new_client(),
+            _ => {}
         }
-        Ok(encode_open_reply())
+        Ok(())
     }
 
     /// A truncation fails instead of being ignored: `cp` and `qemu-img` would then skip the ranges that they take for zeros.
     fn check_attribute_changes(&self, changes: &AttributeChanges) -> Result<Vec<u8>, Errno> {
-        let size = self.device.size();
+        let (size, owner) = (self.device.size(), self.options.owner);
         let is_unchanged = changes.size.is_none_or(|requested| requested == size)
             && changes.mode.is_none_or(|mode| mode == FILE_MODE)
-            && changes.user_id.is_none_or(|id| id == self.owner.user_id)
-            && changes.group_id.is_none_or(|id| id == self.owner.group_id);
-        if is_unchanged { Ok(encode_attributes(size, self.owner)) } else { Err(Errno::PERM) }
+            && changes.user_id.is_none_or(|id| id == owner.user_id)
+            && changes.group_id.is_none_or(|id| id == owner.group_id);
+        if is_unchanged { Ok(encode_attributes(size, owner)) } else { Err(Errno::PERM) }
     }
 
     /// Returns how many of the `length` bytes at `offset` lie within the device.
@@ -179,9 +210,10 @@ impl DeviceFile {
 
 /// Executes one encoded request on `device` without a mount, and discards its reply. For fuzzing.
 pub async fn execute_request(device: Arc<dyn BlockDevice>, bytes: &[u8]) {
-    let (owner, opens) = (Owner { user_id: 0, group_id: 0 }, Opens { count: 0, is_refused: false });
-    let file = DeviceFile { device, owner, opens: watch::Sender::new(opens) };
-    if let Some(request) = decode_request(bytes).and_then(|request| file.start_operation(request.operation, |_| {})) {
+    let options = FileOptions { owner: Owner { user_id: 0, group_id: 0 }, is_mappable: false };
+    let file =
+        StateFile::create().and_then(|state| DeviceFile::new(device, options, state)).expect("memfd_create works");
+    if let Some(request) = decode_request(bytes).and_then(|request| file.start_operation(request, |_| {})) {
         drop(request.reply.await);
     }
 }
@@ -191,5 +223,22 @@ fn get_error_number(error: BlockError) -> Errno {
     match error {
         BlockError::OutOfRange { .. } | BlockError::LimitExceeded(_) => Errno::NOSPC,
         BlockError::Closed(_) | BlockError::Io(_) => Errno::IO,
+    }
+}
+
+#[test]
+fn counts_a_resent_open_or_release_once() {
+    let (state_file, device) = (StateFile::create().unwrap(), Arc::new(wakedisk_block::MemoryDevice::new(4096)));
+    let options = FileOptions { owner: Owner { user_id: 0, group_id: 0 }, is_mappable: false };
+    for (unique, operation, expected_count) in [
+        (2, Operation::Open, 1),
+        (2 | FUSE_UNIQUE_RESEND, Operation::Open, 1),
+        (4 | FUSE_UNIQUE_RESEND, Operation::Open, 2),
+        (6, Operation::Release, 1),
+        (6 | FUSE_UNIQUE_RESEND, Operation::Release, 1),
+    ] {
+        let file = DeviceFile::new(device.clone(), options, state_file.clone()).unwrap();
+        file.start_operation(Request { unique, operation }, |result| assert!(result.is_ok()));
+        assert_eq!(state_file.read_state().unwrap().open_count, expected_count, "unique={unique:#x}");
     }
 }

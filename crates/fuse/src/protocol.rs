@@ -39,11 +39,16 @@ const FUSE_FALLOCATE: u32 = 43;
 
 pub const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
 pub const FUSE_NOTIFY_STORE: i32 = 4;
+pub const FUSE_NOTIFY_RESEND: i32 = 7;
+/// The kernel adds this to the `unique` of a request that it repeats.
+pub const FUSE_UNIQUE_RESEND: u64 = 1 << 63;
 
 const FUSE_ASYNC_READ: u32 = 1 << 0;
 const FUSE_BIG_WRITES: u32 = 1 << 5;
 const FUSE_ASYNC_DIO: u32 = 1 << 15;
 const FUSE_MAX_PAGES: u32 = 1 << 22;
+/// In `flags2`, from Linux 6.9 on.
+const FUSE_HAS_RESEND: u32 = 1 << (39 - 32);
 
 const FOPEN_DIRECT_IO: u32 = 1 << 0;
 const FOPEN_NOFLUSH: u32 = 1 << 5;
@@ -68,6 +73,7 @@ pub enum Operation<'a> {
         is_supported: bool,
         max_readahead: u32,
         flags: u32,
+        can_resend: bool,
     },
     GetAttributes,
     SetAttributes(AttributeChanges),
@@ -117,7 +123,9 @@ fn decode_operation(opcode: u32, mut body: &[u8]) -> Result<Operation<'_>, TryGe
         FUSE_INIT => {
             let is_supported =
                 (body.try_get_u32_ne()? == MAJOR_VERSION) & (body.try_get_u32_ne()? >= MIN_MINOR_VERSION);
-            Operation::Init { is_supported, max_readahead: body.try_get_u32_ne()?, flags: body.try_get_u32_ne()? }
+            let (max_readahead, flags) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
+            let can_resend = body.try_get_u32_ne().is_ok_and(|flags2| flags2 & FUSE_HAS_RESEND != 0);
+            Operation::Init { is_supported, max_readahead, flags, can_resend }
         }
         FUSE_GETATTR => Operation::GetAttributes,
         FUSE_SETATTR => Operation::SetAttributes(decode_attribute_changes(body)?),

@@ -10,6 +10,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -17,32 +19,26 @@ use wakedisk_block::BlockDevice;
 use wakedisk_export::{Descriptor, InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
 
 use crate::connection::Connection;
-use crate::file::{DeviceFile, Opens, PendingRequest};
-use crate::mount::Owner;
+use crate::file::{DeviceFile, FileOptions, PendingRequest, Status};
+use crate::mount::{HeldFile, MountClient};
 use crate::protocol::{MAX_IN_FLIGHT_COUNT, MAX_REQUEST_SIZE, MAX_TRANSFER_SIZE, decode_request};
 
 /// After this many requests the task yields to the other connections of its thread.
 const MAX_REQUESTS_PER_POLL: usize = 128;
+const LEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 thread_local! {
-    static REQUEST_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_REQUEST_SIZE]);
+    /// Not zeros, so that its pages are resident: a page fault in a process that is being killed fails the request.
+    static REQUEST_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![1; MAX_REQUEST_SIZE]);
 }
 
-/// A mounted file with no request in flight. Further requests wait in the kernel until a [`Server`] continues it, in
-/// any process. Once every process has dropped it, they fail and the mount service removes the file.
-#[derive(Serialize, Deserialize)]
+/// A mounted file that no [`Server`] serves. Its requests wait in the kernel until one continues it, in any process.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Session {
     pub(crate) path: PathBuf,
-    pub(crate) connection: Descriptor,
-    /// A connection to the mount service, which waits for its end.
+    pub(crate) file: HeldFile,
+    /// A connection to the mount service. Once every process has closed it, the service waits for the next server.
     pub(crate) lease: Descriptor,
-    pub(crate) state: SessionState,
-}
-
-/// Crosses releases: a new field needs `#[serde(default)]`.
-#[derive(Default, Serialize, Deserialize)]
-pub struct SessionState {
-    open_count: u64,
 }
 
 /// Serves one device as one file. Dropping it starts to close it.
@@ -50,35 +46,59 @@ pub struct Server {
     path: PathBuf,
     file: Arc<DeviceFile>,
     connection: Weak<Connection>,
-    session: Mutex<Option<Session>>,
+    session: Arc<Mutex<Option<Session>>>,
     shutdown: CancellationToken,
     task: TaskTracker,
 }
 
 /// Makes every `open` of the file fail with `EBUSY` until it is dropped.
-pub struct OpenBarrier(watch::Sender<Opens>);
+pub struct OpenBarrier(watch::Sender<Status>);
 
 impl Drop for OpenBarrier {
     fn drop(&mut self) {
-        self.0.send_modify(|opens| opens.is_refused = false);
+        self.0.send_modify(|status| status.are_opens_refused = false);
     }
 }
 
 impl Server {
-    /// Continues `session`. Only `owner` and root can open the file. Must be called within a Tokio runtime.
-    pub fn start(session: Session, device: Arc<dyn BlockDevice>, owner: Owner) -> io::Result<Self> {
-        let connection = Arc::new(Connection::new(session.connection.clone())?);
-        let opens = watch::Sender::new(Opens { count: session.state.open_count, is_refused: false });
+    /// Continues `session`, and keeps it held by the service of `mounts`. Only the owner and root can open the file. Must be
+    /// called within a Tokio runtime.
+    pub fn start(
+        session: Session,
+        mounts: Arc<MountClient>,
+        device: Arc<dyn BlockDevice>,
+        options: FileOptions,
+    ) -> io::Result<Self> {
+        let connection = Arc::new(Connection::new(session.file.connection.clone())?);
+        let file = Arc::new(DeviceFile::new(device, options, session.file.state.clone())?);
+        let previous = file.update_status(|status| {
+            let previous = status.state;
+            status.state.has_server = true;
+            if previous.announced_size == 0 {
+                status.state.announced_size = file.device.size();
+            }
+            previous
+        });
+        if previous.has_server {
+            connection.request_resend();
+        }
         let server = Self {
             path: session.path.clone(),
-            file: Arc::new(DeviceFile { device, owner, opens }),
+            file: file.clone(),
             connection: Arc::downgrade(&connection),
-            session: Mutex::new(Some(session)),
+            session: Arc::new(Mutex::new(Some(session))),
             shutdown: CancellationToken::new(),
             task: TaskTracker::new(),
         };
-        server.task.spawn(serve_requests(connection, server.file.clone(), server.shutdown.clone()));
+        let (session, shutdown) = (server.session.clone(), server.shutdown.clone());
+        server.task.spawn(async move {
+            let renewal = shutdown.run_until_cancelled(renew_leases(&mounts, &session));
+            let serve_and_stop = serve_requests(connection, file, &shutdown).map(|()| shutdown.cancel());
+            futures::join!(serve_and_stop, renewal);
+        });
         server.task.close();
+        // A crash can have separated a resize from its announcement.
+        server.announce_size();
         Ok(server)
     }
 
@@ -97,22 +117,29 @@ impl Server {
 
     /// Makes the kernel use the device's current size.
     pub fn announce_size(&self) {
-        self.connection.upgrade().inspect(|connection| connection.announce_size(self.file.device.size()));
+        let size = self.file.device.size();
+        // The announcement writes to the last page, which a mapping can have in the page cache unless it is new.
+        if let Some(connection) = self.connection.upgrade()
+            && size != self.file.status.borrow().state.announced_size
+        {
+            connection.announce_size(size);
+            self.file.update_status(|status| status.state.announced_size = size);
+        }
     }
 
     /// Waits until nothing has the file open, and keeps it so. Returns `None` after `timeout`, which is needed because
     /// the kernel reports a `close` only after that call has returned. Only one barrier may exist at a time.
     pub async fn refuse_opens(&self, timeout: Duration) -> Option<OpenBarrier> {
-        let (opens, mut changes) = (&self.file.opens, self.file.opens.subscribe());
-        let try_refuse = |opens: &mut Opens| {
-            opens.is_refused = opens.count == 0;
-            opens.is_refused
+        let (status, mut changes) = (&self.file.status, self.file.status.subscribe());
+        let try_refuse = |status: &mut Status| {
+            status.are_opens_refused = status.state.open_count == 0;
+            status.are_opens_refused
         };
         let wait_until_unused = async {
-            while !opens.send_if_modified(try_refuse) {
+            while !status.send_if_modified(try_refuse) {
                 changes.changed().await.expect("self holds the sender");
             }
-            OpenBarrier(opens.clone())
+            OpenBarrier(status.clone())
         };
         tokio::time::timeout(timeout, wait_until_unused).await.ok()
     }
@@ -122,14 +149,36 @@ impl Server {
     pub async fn detach(&self) -> Option<Session> {
         self.shutdown.cancel();
         self.task.wait().await;
-        let state = SessionState { open_count: self.file.opens.borrow().count };
-        self.session.lock().take().map(|session| Session { state, ..session })
+        self.session.lock().take().inspect(|_| self.file.update_status(|status| status.state.has_server = false))
     }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
         self.shutdown.cancel();
+    }
+}
+
+/// Passes the connection to the mount service again whenever that has restarted. Returns once the file has been removed.
+async fn renew_leases(mounts: &MountClient, shared_session: &Mutex<Option<Session>>) {
+    loop {
+        let Some(session) = shared_session.lock().clone() else { return };
+        let renewal = async {
+            // SAFETY: the `Arc` keeps the socket open, and a `File` never changes its descriptor.
+            let lease = unsafe { AsyncFd::register_with_interest(session.lease.0.clone(), Interest::READABLE) }?;
+            // The service sends nothing after its reply.
+            drop(lease.readable().await?);
+            mounts.hold_session(&session).await
+        };
+        match renewal.await {
+            Ok(Some(renewed_session)) => *shared_session.lock() = Some(renewed_session),
+            Ok(None) => return,
+            Err(error) => {
+                let (path, error) = (session.path.display(), format!("{error:#}"));
+                tracing::warn!(%path, error, "no mount service holds the file, so a crash would fail its requests");
+                tokio::time::sleep(LEASE_RETRY_INTERVAL).await;
+            }
+        }
     }
 }
 
@@ -164,7 +213,7 @@ impl InFlight {
 }
 
 /// Serves requests until `shutdown` is cancelled or the kernel ends the connection, then completes those in flight.
-async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shutdown: CancellationToken) {
+async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shutdown: &CancellationToken) {
     let (mut in_flight, mut cancelled) = (InFlight::default(), std::pin::pin!(shutdown.cancelled()));
     loop {
         let has_capacity = in_flight.has_capacity();
@@ -185,7 +234,7 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
                     tracing::error!(%error, "cannot receive a FUSE request");
                 }
                 // Every open description of an ended connection is unusable, and is released without a request.
-                file.opens.send_modify(|opens| opens.count = 0);
+                file.update_status(|status| status.state.open_count = 0);
                 break;
             }
         }
@@ -198,9 +247,9 @@ fn receive_batch(connection: &Arc<Connection>, file: &DeviceFile, in_flight: &mu
     REQUEST_BUFFER.with_borrow_mut(|buffer| {
         for _ in 0..MAX_REQUESTS_PER_POLL {
             let request = decode_request(connection.read_request(buffer)?).ok_or(io::ErrorKind::InvalidData)?;
-            let send_reply = |result: Result<&[u8], Errno>| connection.send_reply(request.unique, result);
-            if let Some(pending) = file.start_operation(request.operation, send_reply) {
-                in_flight.add_request(connection.clone(), request.unique, pending);
+            let unique = request.unique;
+            if let Some(pending) = file.start_operation(request, |result| connection.send_reply(unique, result)) {
+                in_flight.add_request(connection.clone(), unique, pending);
                 if !in_flight.has_capacity() {
                     break;
                 }

@@ -41,7 +41,10 @@ impl Export {
         options: SocketOptions,
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Self> {
-        device.is_write_through = options.is_write_through;
+        (device.is_write_through, device.is_mappable) = (options.is_write_through, options.is_mappable);
+        if options.is_mappable {
+            device.disk.keep_blocks_out_of_log();
+        }
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
         Ok(Self { device, options, socket, phase: Mutex::new(Phase::Serving) })
@@ -136,10 +139,8 @@ impl Export {
         };
         if options.protocol != self.options.protocol {
             return refuse(format!("protocol {}", self.options.protocol), options.protocol.to_string());
-        } else if options.is_write_through != self.options.is_write_through {
-            let describe_mode =
-                |is_write_through| if is_write_through { "write-through" } else { "a write cache" }.to_owned();
-            return refuse(describe_mode(self.options.is_write_through), describe_mode(options.is_write_through));
+        } else if options.describe_mode() != self.options.describe_mode() {
+            return refuse(self.options.describe_mode().to_owned(), options.describe_mode().to_owned());
         } else if let Some(user_id) = options.user_id.filter(|&id| Some(id) != self.options.user_id) {
             let current = self.options.user_id.map_or("no user".to_owned(), |id| format!("user {id}"));
             return refuse(current, format!("user {user_id}"));
@@ -177,6 +178,7 @@ impl Export {
             dirty_bytes: status.dirty_bytes,
             has_unflushed_writes: self.disk().get_content_version().is_none(),
             is_write_through: self.options.is_write_through,
+            is_mappable: self.options.is_mappable,
             oldest_unflushed_write_seconds: status.unflushed_write_age.map(|age| age.as_secs()),
             is_missing_flushes: self.device.is_missing_flushes(),
             activity: Some(self.device.get_activity()),

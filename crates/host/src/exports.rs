@@ -203,16 +203,15 @@ impl Exports {
 
     /// Wakes the disk `name` on this host, whatever `request.on` says.
     pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let WakeRequest { force, protocol, write_cache, limits, .. } = *request;
+        let WakeRequest { force, limits, .. } = *request;
         let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
-        let user = request.user.clone();
+        let request = request.clone();
         let mode = if force { WakeMode::Force } else { WakeMode::Normal };
         self.run_exclusively(name, async move |this, name| {
             let start = Instant::now();
             let is_repeated = this.get_export(&name).is_some();
             let mut _admission = this.admit_wake(&name, is_repeated)?;
-            let options =
-                this.resolve_options(protocol, write_cache, user).await.map_err(|error| this.refuse_options(&error))?;
+            let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
             if this.get_export(&name).is_none() {
                 this.check_sockets().await?;
             }
@@ -253,10 +252,9 @@ impl Exports {
         fork: ForkSpecification,
         request: &WakeRequest,
     ) -> HostResult<(Creation, Option<Attachment>)> {
-        let WakeRequest { protocol, write_cache, user, limits, .. } = request.clone();
+        let request = request.clone();
         self.run_exclusively(&fork.name.clone(), async move |this, name| {
-            let options =
-                this.resolve_options(protocol, write_cache, user).await.map_err(|error| this.refuse_options(&error))?;
+            let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
             if this.get_export(&name).is_some() {
                 return Ok((this.engine.fork_disk(fork).await?, None));
             }
@@ -264,7 +262,7 @@ impl Exports {
             this.check_sockets().await?;
             let (creation, disk) = this.engine.fork_and_wake_disk(fork).await?;
             let Some(disk) = disk else { return Ok((creation, None)) };
-            let limits = merge_limits(limits, this.config.default_limits);
+            let limits = merge_limits(request.limits, this.config.default_limits);
             let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
             Ok((creation, Some(export.describe_attachment(&this.config.engine))))
         })
@@ -275,20 +273,15 @@ impl Exports {
         HostError::invalid_argument(format!("host {}: {error:#}", self.config.engine.host_name))
     }
 
-    async fn resolve_options(
-        &self,
-        protocol: Protocol,
-        has_write_cache: bool,
-        user: Option<String>,
-    ) -> anyhow::Result<SocketOptions> {
+    async fn resolve_options(&self, request: &WakeRequest) -> anyhow::Result<SocketOptions> {
+        let WakeRequest { protocol, write_cache, mappable, user, .. } = request.clone();
         let is_file = protocol == Protocol::File;
-        anyhow::ensure!(
-            is_file || !has_write_cache,
-            "`write_cache` is only for protocol file; {protocol} always has one"
-        );
+        anyhow::ensure!(is_file || !write_cache, "`write_cache` is only for protocol file; {protocol} always has one");
+        anyhow::ensure!(is_file || !mappable, "`mappable` is only for protocol file, not for {protocol}");
         self.sockets.check_protocol(protocol).await?;
         let user_id = OptionFuture::from(user.map(|user| self.sockets.resolve_user(user))).await.transpose()?;
-        Ok(SocketOptions { protocol, user_id, is_write_through: is_file && !has_write_cache })
+        let is_write_through = is_file && !write_cache && !mappable;
+        Ok(SocketOptions { protocol, user_id, is_write_through, is_mappable: mappable })
     }
 
     /// Counts a wake of `name` as pending until the result is dropped, or refuses it. One that `is_repeated` adds no disk.

@@ -11,17 +11,15 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::AttachmentId;
-use wakedisk_fuse::{MountClient, Owner, Server, Session};
+use wakedisk_fuse::{FileOptions, MountClient, Owner, Server, Session};
 
 use crate::access::allow_search;
 use crate::descriptor_shortage::retry_during_shortage;
 use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::GUEST_RUNTIME;
 use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
-use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier};
+use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions};
 
-/// How long the requests to a suspended disk wait for the next daemon before they fail.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a sleep waits for the file to be closed. The kernel releases an `io_uring` or a loop device asynchronously.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -30,20 +28,23 @@ pub struct FileExport {
     mounts: Arc<MountClient>,
     attachment_id: AttachmentId,
     device: Arc<dyn BlockDevice>,
-    owner: Owner,
+    options: FileOptions,
     path: PathBuf,
     reservation: RecordReservation,
     /// Is replaced if another program has unmounted the file.
     server: Mutex<Arc<Server>>,
-    /// Stays in this process until its record is saved, so that a crash before then makes its requests fail.
-    suspended_session: Mutex<Option<Session>>,
     /// Whether the mount is no longer this value's to remove: a later export of the attachment may have the same one.
     is_mount_released: AtomicBool,
 }
 
-fn start_server(session: Session, device: &Arc<dyn BlockDevice>, owner: Owner) -> anyhow::Result<Arc<Server>> {
+fn start_server(
+    session: Session,
+    mounts: &Arc<MountClient>,
+    device: &Arc<dyn BlockDevice>,
+    options: FileOptions,
+) -> anyhow::Result<Arc<Server>> {
     let _context = GUEST_RUNTIME.enter();
-    Ok(Arc::new(Server::start(session, device.clone(), owner)?))
+    Ok(Arc::new(Server::start(session, mounts.clone(), device.clone(), options)?))
 }
 
 async fn open_session(mounts: &MountClient, attachment_id: AttachmentId) -> anyhow::Result<Session> {
@@ -62,13 +63,13 @@ pub async fn remove_mount(
 }
 
 impl FileExport {
-    /// Continues `predecessor`, or the file that an earlier process has suspended, or else mounts a new one.
+    /// Continues `predecessor`, or the file that an earlier process has left, or else mounts a new one.
     pub async fn bind(
         directory: Arc<SocketDirectory>,
         mounts: Arc<MountClient>,
         attachment_id: AttachmentId,
         device: Arc<dyn BlockDevice>,
-        user_id: Option<u32>,
+        SocketOptions { user_id, is_mappable, .. }: SocketOptions,
         predecessor: Option<Session>,
     ) -> anyhow::Result<Self> {
         let create_files = || directory.run_job(move |directory| create_files(directory, attachment_id, user_id));
@@ -83,34 +84,24 @@ impl FileExport {
         };
         let user_id = user_id.unwrap_or_else(|| rustix::process::geteuid().as_raw());
         let owner = Owner { user_id, group_id: rustix::process::getegid().as_raw() };
-        let server = start_server(session, &device, owner)?;
+        let options = FileOptions { owner, is_mappable };
+        let server = start_server(session, &mounts, &device, options)?;
         let (path, is_mount_released) = (server.path().to_owned(), false.into());
         Ok(Self {
             directory,
             mounts,
             attachment_id,
             device,
-            owner,
+            options,
             path,
             reservation,
             server: server.into(),
-            suspended_session: Mutex::default(),
             is_mount_released,
         })
     }
 
     fn get_server(&self) -> Arc<Server> {
         self.server.lock().clone()
-    }
-
-    /// After a failure the disk is still suspended with every completed write, and the next process mounts a new file.
-    async fn keep_suspended_session(&self) {
-        let Some(session) = self.suspended_session.lock().take() else { return };
-        let name = self.attachment_id.to_string();
-        let keep_session = || self.mounts.keep_session(&name, &session, RESTART_TIMEOUT);
-        if let Err(error) = retry_during_shortage("keep a file", keep_session).await {
-            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "the file's requests will fail");
-        }
     }
 }
 
@@ -142,8 +133,8 @@ impl GuestSocket for FileExport {
         if tokio::time::timeout(CLOSE_TIMEOUT, server.wait_until_ended()).await.is_err() {
             return Err(error);
         }
-        *self.server.lock() =
-            start_server(open_session(&self.mounts, self.attachment_id).await?, &self.device, self.owner)?;
+        let session = open_session(&self.mounts, self.attachment_id).await?;
+        *self.server.lock() = start_server(session, &self.mounts, &self.device, self.options)?;
         Ok(())
     }
 
@@ -160,14 +151,17 @@ impl GuestSocket for FileExport {
 
     async fn close(self: Arc<Self>) {
         drop(self.get_server().detach().await);
-        drop(self.suspended_session.lock().take());
         if let Err(error) = self.clone().remove_file().await {
             tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "cannot remove the file");
         }
     }
 
     async fn suspend(self: Arc<Self>) {
-        *self.suspended_session.lock() = self.get_server().detach().await;
+        let Some(session) = self.get_server().detach().await else { return };
+        // The service may have restarted just now. After a failure, the next process mounts a new file.
+        if let Err(error) = retry_during_shortage("hold a file", || self.mounts.hold_session(&session)).await {
+            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "the file's requests will fail");
+        }
     }
 
     async fn detach(&self) -> DetachedSocket {
@@ -181,7 +175,6 @@ impl GuestSocket for FileExport {
     }
 
     async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        self.keep_suspended_session().await;
         let write_file = || {
             let (export, text) = (self.clone(), text.clone());
             self.directory

@@ -4,6 +4,7 @@ mod access;
 mod activity;
 mod api_connections;
 mod api_server;
+mod changed_blocks;
 mod config;
 mod config_check;
 mod config_file;

@@ -14,6 +14,7 @@ use wakedisk_block::{BlockDevice, BlockError, Extent};
 use wakedisk_engine::Disk;
 
 use crate::activity::{ActivityWindow, MAX_TIME_WITHOUT_FLUSH};
+use crate::changed_blocks::write_changed_blocks;
 use crate::limiter::Limiter;
 use crate::metrics::{GuestCounter, GuestCounters, Metrics};
 
@@ -25,6 +26,8 @@ pub struct MeteredDevice {
     pub limiter: Limiter,
     /// Whether each write completes only once it is durable.
     pub is_write_through: bool,
+    /// Whether the disk holds a memory snapshot, whose writer needs no flush before the sleep.
+    pub is_mappable: bool,
     counters: Arc<GuestCounters>,
     flush_duration: Histogram,
     /// Each running flush shares it.
@@ -42,6 +45,7 @@ impl MeteredDevice {
             disk,
             limiter: Limiter::new(limits),
             is_write_through: false,
+            is_mappable: false,
             counters,
             flush_duration,
             flush_lock: tokio::sync::RwLock::default(),
@@ -95,7 +99,7 @@ impl MeteredDevice {
         let counts = activity.record_request(now);
         counts.write_count += 1;
         counts.written_bytes += byte_count as u64;
-        if !self.is_write_through {
+        if !self.is_write_through && !self.is_mappable {
             activity.record_cached_write(now);
         }
     }
@@ -171,7 +175,10 @@ impl BlockDevice for MeteredDevice {
     }
 
     fn try_write(&self, offset: u64, data: &[u8]) -> bool {
-        let is_complete = !self.is_write_through && !self.limiter.is_throttling() && self.disk.try_write(offset, data);
+        let is_complete = !self.is_write_through
+            && !self.is_mappable
+            && !self.limiter.is_throttling()
+            && self.disk.try_write(offset, data);
         if is_complete {
             self.limiter.charge_request(data.len());
             self.count_write(data.len());
@@ -189,6 +196,9 @@ impl BlockDevice for MeteredDevice {
             return self.write_durably(offset, data).await;
         }
         self.count_write(data.len());
+        if self.is_mappable {
+            return self.run_request(data.len(), || write_changed_blocks(&self.disk, offset, data)).await;
+        }
         self.run_request(data.len(), || self.disk.write(offset, data)).await
     }
 

@@ -3,6 +3,7 @@
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::UnixListener;
@@ -10,6 +11,9 @@ use tokio::process::Command;
 use wakedisk_fuse::{MountClient, MountService};
 
 use crate::signals::TerminationSignals;
+
+/// How long the requests to a file wait for the next daemon before they fail.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct MountServiceArgs {
@@ -28,7 +32,7 @@ pub async fn run_mount_service(args: MountServiceArgs) -> anyhow::Result<()> {
         (UnixListener::from_std(listener)?, MountService::new(std::path::absolute(args.directory)?));
     tokio::select! {
         () = service.serve_clients(&listener) => {}
-        _ = signals.receive() => service.remove_kept_files(),
+        _ = signals.receive() => service.remove_unserved_files(),
     }
     Ok(())
 }
@@ -36,7 +40,7 @@ pub async fn run_mount_service(args: MountServiceArgs) -> anyhow::Result<()> {
 /// Without `mount_socket`, the daemon starts a service of its own, which has its privileges and outlives a restart.
 pub fn create_mount_client(socket_directory: &Path, mount_socket: Option<PathBuf>) -> MountClient {
     if let Some(path) = mount_socket {
-        return MountClient::new(path, None);
+        return MountClient::new(path, None, RESTART_TIMEOUT);
     }
     // Unlike the executable's path, this stays valid when the file is replaced or deleted.
     let mut command = Command::new("/proc/self/exe");
@@ -44,5 +48,5 @@ pub fn create_mount_client(socket_directory: &Path, mount_socket: Option<PathBuf
     let log_variables = std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"WAKEDISK_LOG"));
     // A group of its own keeps a terminal's SIGINT from reaching it.
     command.env_clear().envs(log_variables).current_dir("/").stdout(Stdio::null()).process_group(0);
-    MountClient::new(socket_directory.join("wakedisk.mount"), Some(command))
+    MountClient::new(socket_directory.join("wakedisk.mount"), Some(command), RESTART_TIMEOUT)
 }

@@ -20,6 +20,19 @@ pub struct SocketOptions {
     /// Whether each write completes only once it is durable.
     #[serde(default)]
     pub is_write_through: bool,
+    /// Whether the file holds a memory snapshot.
+    #[serde(default)]
+    pub is_mappable: bool,
+}
+
+impl SocketOptions {
+    pub fn describe_mode(&self) -> &'static str {
+        match self {
+            Self { is_mappable: true, .. } => "a mappable file",
+            Self { is_write_through: true, .. } => "write-through",
+            _ => "a write cache",
+        }
+    }
 }
 
 /// Keeps programs from opening a file until it is dropped.

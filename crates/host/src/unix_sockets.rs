@@ -96,7 +96,7 @@ impl Sockets for UnixSockets {
         if options.protocol == Protocol::File {
             let session = if let Some(DetachedSocket::File(session)) = predecessor { session } else { None };
             let Self { directory, mounts } = self.clone();
-            return match FileExport::bind(directory, mounts, id, device, options.user_id, session).await {
+            return match FileExport::bind(directory, mounts, id, device, options, session).await {
                 Ok(export) => Ok(Arc::new(export)),
                 // The next daemon removes what remains.
                 Err(error) => {

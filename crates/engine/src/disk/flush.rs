@@ -25,13 +25,18 @@ const MEDIUM_FLUSH_SIZE: u64 = 2 << 20;
 const MEAN_FLUSH_COUNT: u64 = 8;
 
 impl Disk {
+    /// Makes every later flush put its blocks in a pack. That takes one more round trip, and uploads them only once.
+    pub fn keep_blocks_out_of_log(&self) {
+        self.state.lock().are_blocks_logged = false;
+    }
+
     /// Returns whether the open layer's blocks go into the record. A pack of their own adds a round trip, except
     /// while other packs are uploading, which the record may have to wait for anyway.
     fn try_admit_inline(&self, state: &State) -> bool {
         let byte_count = state.layers.open.get_memory_bytes();
         // After a stall, many small flushes arrive as one. A further round trip would only make the next group as large.
         let is_medium = byte_count.min(state.mean_flush_bytes * MEAN_FLUSH_COUNT) > MEDIUM_FLUSH_SIZE;
-        byte_count <= self.services.config.inline_limit
+        byte_count <= if state.are_blocks_logged { self.services.config.inline_limit } else { 0 }
             && (!is_medium || !self.services.store.uploads().is_link_full())
             && (byte_count <= LARGE_FLUSH_SIZE
                 || state.layers.get_uploading_bytes() == 0 && state.log.try_admit_large_record(byte_count))

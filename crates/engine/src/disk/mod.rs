@@ -154,6 +154,7 @@ impl Disk {
                 is_spill_queued: false,
                 may_have_slept: false,
                 mean_flush_bytes: 0,
+                are_blocks_logged: true,
                 watched_blocks: BTreeMap::new(),
                 tracker: ReadTracker::new(services.prefetcher.limits),
             }),
@@ -397,7 +398,8 @@ impl BlockDevice for Disk {
     }
 
     fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.check_payload(offset, buffer.len()).is_ok() && self.try_read_blocks(offset, buffer).is_some()
+        self.check_payload(offset, buffer.len()).is_ok()
+            && self.try_read_blocks(offset, buffer).inspect(|blocks| self.record_read(blocks)).is_some()
     }
 
     fn try_write(&self, offset: u64, data: &[u8]) -> bool {

@@ -34,7 +34,13 @@ fn clamp_to_chunk(blocks: &Range<u64>, chunk: u32) -> Range<u64> {
 }
 
 impl Disk {
-    pub(super) fn try_read_blocks(&self, offset: u64, buffer: &mut [u8]) -> Option<()> {
+    /// Like `try_read`, but the read is not the guest's: it causes no prefetch, and stays out of the access history.
+    pub fn try_peek(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.check_payload(offset, buffer.len()).is_ok() && self.try_read_blocks(offset, buffer).is_some()
+    }
+
+    /// Returns the blocks that it has read.
+    pub(super) fn try_read_blocks(&self, offset: u64, buffer: &mut [u8]) -> Option<Range<u64>> {
         if buffer.is_empty() || !offset.is_multiple_of(BLOCK_BYTES) || !buffer.len().is_multiple_of(BLOCK_SIZE) {
             return None;
         }
@@ -53,8 +59,7 @@ impl Disk {
                 remaining.split_off_mut(..(view_blocks.end - view_blocks.start).strict_as::<usize>() * BLOCK_SIZE)?;
             try_read_view(self.services.packs.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
         }
-        self.record_read(&blocks);
-        Some(())
+        Some(blocks)
     }
 
     /// Resolves `blocks` in the layers, and returns them with the manifest beneath those layers.

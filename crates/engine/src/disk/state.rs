@@ -79,6 +79,8 @@ pub(super) struct State {
     pub may_have_slept: bool,
     /// The moving average of the bytes that the previous flushes found in memory, empty ones included.
     pub mean_flush_bytes: u64,
+    /// See [`super::Disk::keep_blocks_out_of_log`].
+    pub are_blocks_logged: bool,
     /// Its epoch is the disk's current epoch.
     pub next_pack: PackPosition,
     /// The blocks that running read-modify-write requests have read.

@@ -13,7 +13,7 @@ use tokio::process::Command;
 use tokio::sync::Mutex;
 use wakedisk_export::{Descriptor, SocketFile, receive_message, send_message};
 
-use super::{KeptFile, OpenedFile, Reply, Request};
+use super::{OpenedFile, Reply, Request};
 use crate::server::Session;
 
 /// Includes the wait for the requests of all other files, as in a stop.
@@ -23,15 +23,16 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub struct MountClient {
     socket_path: PathBuf,
+    server_timeout: Duration,
     /// The lock also keeps concurrent requests within the service's listen backlog.
     service_command: Mutex<Option<Command>>,
 }
 
 impl MountClient {
     /// Uses the service at `socket_path`. Whenever nothing listens there, runs `service_command`, if that is given, with
-    /// a listening socket as its standard input.
-    pub fn new(socket_path: PathBuf, service_command: Option<Command>) -> Self {
-        Self { socket_path, service_command: Mutex::new(service_command) }
+    /// a listening socket as its standard input. The requests to a file fail once it has had no server for `server_timeout`.
+    pub fn new(socket_path: PathBuf, service_command: Option<Command>, server_timeout: Duration) -> Self {
+        Self { socket_path, server_timeout, service_command: Mutex::new(service_command) }
     }
 
     /// Fails unless the service can mount files.
@@ -39,19 +40,21 @@ impl MountClient {
         self.send_request(Request::CheckSupport).await.map(|((), _)| ())
     }
 
-    /// Returns the session that [`Self::keep_session`] has left as `name`, or else mounts a new file.
+    /// Returns the session that an earlier server has left as `name`, or else mounts a new file.
     pub async fn open_session(&self, name: &str) -> anyhow::Result<Session> {
-        let (OpenedFile { path, file }, stream) = self.send_request(Request::Open { name: name.to_owned() }).await?;
-        let state = file.state.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
-        Ok(Session { path, connection: file.connection, lease: Descriptor::new(stream.into_std()?), state })
+        let request = Request::Open { name: name.to_owned(), timeout_seconds: self.server_timeout.as_secs() };
+        let (OpenedFile { path, file }, stream) = self.send_request(request).await?;
+        Ok(Session { path, file, lease: Descriptor::new(stream.into_std()?) })
     }
 
-    /// Makes the requests of `session` wait for the next [`Self::open_session`] of any process, or fail after `timeout`.
-    pub async fn keep_session(&self, name: &str, session: &Session, timeout: Duration) -> anyhow::Result<()> {
-        let file =
-            KeptFile { connection: session.connection.clone(), state: Some(serde_json::to_string(&session.state)?) };
-        let request = Request::Keep { name: name.to_owned(), file, timeout_seconds: timeout.as_secs() };
-        self.send_request(request).await.map(|((), _)| ())
+    /// Makes the current service hold `session`. Returns that with its new lease, or `None` if its file has been removed.
+    pub async fn hold_session(&self, session: &Session) -> anyhow::Result<Option<Session>> {
+        let name = session.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let request =
+            Request::Hold { name, file: session.file.clone(), timeout_seconds: self.server_timeout.as_secs() };
+        let (is_held, stream): (bool, _) = self.send_request(request).await?;
+        let lease = Descriptor::new(stream.into_std()?);
+        Ok(is_held.then(|| Session { lease, ..session.clone() }))
     }
 
     /// Fails if another program has unmounted the file.
@@ -59,7 +62,7 @@ impl MountClient {
         self.send_request(Request::CheckMount { name: name.to_owned() }).await.map(|((), _)| ())
     }
 
-    /// Removes the path of the file, and ends its session if that is kept. Idempotent.
+    /// Removes the path of the file, and ends its session unless a server has that. Idempotent.
     pub async fn remove_file(&self, name: &str) -> anyhow::Result<()> {
         self.send_request(Request::Remove { name: name.to_owned() }).await.map(|((), _)| ())
     }

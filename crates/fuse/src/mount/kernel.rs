@@ -48,9 +48,13 @@ pub fn mount_file(path: &Path) -> anyhow::Result<Descriptor> {
     Ok(Descriptor::new(connection))
 }
 
-pub fn is_mounted(path: &Path) -> bool {
+pub fn get_file_type(path: &Path) -> Option<FileType> {
     let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW, StatxFlags::TYPE);
-    status.is_ok_and(|status| FileType::from_raw_mode(status.stx_mode.into()) == FileType::RegularFile)
+    status.ok().map(|status| FileType::from_raw_mode(status.stx_mode.into()))
+}
+
+pub fn is_mounted(path: &Path) -> bool {
+    get_file_type(path) == Some(FileType::RegularFile)
 }
 
 /// Removes the mount at `path`, if any, and its mount point. Open descriptors and bind mounts keep their connection.

@@ -1,7 +1,7 @@
 //! The mount service, which is the only process that needs a privilege, and its client.
 //!
-//! The service mounts files only in a directory of its own. It holds a file's connection only between `Keep` and the
-//! next `Open`, so the kernel fails all requests as soon as a server crashes.
+//! The service mounts files only in a directory of its own. It holds each file's connection, so that requests wait for the
+//! next server after a stop or a crash. The kernel fails them once the service and the server have both closed it.
 
 mod client;
 mod kernel;
@@ -14,6 +14,7 @@ use wakedisk_export::Descriptor;
 
 pub use self::client::MountClient;
 pub use self::service::MountService;
+use crate::state::StateFile;
 
 /// The owner of a file, whose mode is 0600.
 #[derive(Debug, Clone, Copy)]
@@ -27,11 +28,11 @@ pub struct Owner {
 enum Request {
     /// Fails unless the service can mount files.
     CheckSupport,
-    /// The reply is a `Reply<OpenedFile>`: the kept file of that name, or else a new one. Unless another request names
-    /// it meanwhile, the service removes the file when this connection ends.
-    Open { name: String },
-    /// Holds the connection until the next `Open`, or removes the file after `timeout_seconds`.
-    Keep { name: String, file: KeptFile, timeout_seconds: u64 },
+    /// The reply is a `Reply<OpenedFile>`: the held file of that name, or else a new one. This connection is its lease:
+    /// `timeout_seconds` after its end, the service removes the file, unless another request has named it.
+    Open { name: String, timeout_seconds: u64 },
+    /// Like `Open`, for a file that an earlier service has mounted. The reply is false if that has been removed.
+    Hold { name: String, file: HeldFile, timeout_seconds: u64 },
     /// Fails unless the file is mounted.
     CheckMount { name: String },
     /// Succeeds too if the file does not exist.
@@ -41,15 +42,14 @@ enum Request {
 /// An error is text for the operator.
 type Reply<T> = Result<T, String>;
 
-#[derive(Serialize, Deserialize)]
-struct KeptFile {
-    connection: Descriptor,
-    /// The server's state, which the service does not interpret. `None` for a new file.
-    state: Option<String>,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HeldFile {
+    pub connection: Descriptor,
+    pub state: StateFile,
 }
 
 #[derive(Serialize, Deserialize)]
 struct OpenedFile {
     path: PathBuf,
-    file: KeptFile,
+    file: HeldFile,
 }

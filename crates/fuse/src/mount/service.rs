@@ -1,7 +1,7 @@
 //! The privileged side. It trusts a client with nothing but the name of a file.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +14,9 @@ use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_export::{receive_message, send_message};
 
-use super::{KeptFile, OpenedFile, Reply, Request, kernel};
-use crate::connection::Connection;
+use super::{HeldFile, OpenedFile, Reply, Request, kernel};
+use crate::connection::{Connection, has_ended};
+use crate::state::StateFile;
 
 /// The service ends once it has had no file and no client for this long. The next client starts it again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,8 +29,8 @@ pub struct MountService {
 }
 
 struct Entry {
-    /// `None` while a server has the connection.
-    kept: Option<KeptFile>,
+    file: HeldFile,
+    has_lease: bool,
     /// Ends the task that would remove the file.
     _watcher: DropGuard,
 }
@@ -59,52 +60,60 @@ impl MountService {
     }
 
     /// Removes the files whose connections end with this process. Those that have a server are not affected.
-    pub fn remove_kept_files(&self) {
-        for (path, _) in self.files.lock().extract_if(|_, entry| entry.kept.is_some()) {
+    pub fn remove_unserved_files(&self) {
+        for (path, _) in self.files.lock().extract_if(|_, entry| !entry.has_lease) {
             log_removal(&path, kernel::remove_file(&path));
         }
     }
 
     async fn serve_client(self: Arc<Self>, mut stream: UnixStream) {
         let Ok(request) = receive_message(&mut stream).await else { return };
-        match request {
-            Request::CheckSupport => send_reply(&mut stream, kernel::check_support()).await,
-            Request::CheckMount { name } => send_reply(&mut stream, self.check_mount(&name)).await,
-            Request::Remove { name } => send_reply(&mut stream, self.remove_file(&name)).await,
-            Request::Open { name } => {
-                let watcher = CancellationToken::new();
+        let watcher = CancellationToken::new();
+        let (name, timeout_seconds) = match request {
+            Request::CheckSupport => return send_reply(&mut stream, kernel::check_support()).await,
+            Request::CheckMount { name } => return send_reply(&mut stream, self.check_mount(&name)).await,
+            Request::Remove { name } => return send_reply(&mut stream, self.remove_file(&name)).await,
+            Request::Open { name, timeout_seconds } => {
                 send_reply(&mut stream, self.open_file(&name, watcher.clone().drop_guard())).await;
-                self.remove_file_after(&name, watcher, stream.read_u8()).await;
+                (name, timeout_seconds)
             }
-            Request::Keep { name, file, timeout_seconds } => {
-                let watcher = CancellationToken::new();
-                let connection = Connection::new(file.connection.clone());
-                let entry = Entry { kept: Some(file), _watcher: watcher.clone().drop_guard() };
-                let result = self.get_path(&name).map(|path| drop(self.files.lock().insert(path, entry)));
-                send_reply(&mut stream, result).await;
-                drop(stream);
-                let wait_for_timeout = async {
-                    tokio::time::sleep(Duration::from_secs(timeout_seconds)).await;
-                    tracing::warn!(name, timeout_seconds, "no server has resumed the file, so its requests fail");
-                };
-                let wait_for_end = async {
-                    tokio::select! {
-                        () = wait_for_timeout => {}
-                        Ok(()) = async { connection?.wait_until_ended().await } => {}
-                    }
-                };
-                self.remove_file_after(&name, watcher, wait_for_end).await;
+            Request::Hold { name, file, timeout_seconds } => {
+                send_reply(&mut stream, self.hold_file(&name, file, watcher.clone().drop_guard())).await;
+                (name, timeout_seconds)
             }
+        };
+        let path = self.directory.join(name);
+        let timeout = Duration::from_secs(timeout_seconds);
+        watcher.run_until_cancelled(self.wait_until_abandoned(&path, stream, &watcher, timeout)).await;
+        let mut files = self.files.lock();
+        if !watcher.is_cancelled() {
+            log_removal(&path, kernel::remove_file(&path));
+            files.remove(&path);
         }
     }
 
-    /// Removes the file once `event` completes, unless its entry, which cancels `watcher`, has been replaced by then.
-    async fn remove_file_after(&self, name: &str, watcher: CancellationToken, event: impl Future) {
-        watcher.run_until_cancelled(event).await;
-        let (path, mut files) = (self.directory.join(name), self.files.lock());
-        if !watcher.is_cancelled() {
-            files.remove(&path);
-            log_removal(&path, kernel::remove_file(&path));
+    /// Waits until `lease` has ended and no next server can be expected. A change of the file's entry cancels `watcher`.
+    async fn wait_until_abandoned(
+        &self,
+        path: &Path,
+        mut lease: UnixStream,
+        watcher: &CancellationToken,
+        timeout: Duration,
+    ) {
+        drop((lease.read_u8().await, lease));
+        let file = self.files.lock().get_mut(path).filter(|_| !watcher.is_cancelled()).map(|entry| {
+            entry.has_lease = false;
+            entry.file.clone()
+        });
+        let Some(file) = file else { return };
+        if !can_continue(&file) {
+            return tracing::info!(path = %path.display(), "the file has ended, or its server crashed before Linux 6.9");
+        }
+        tokio::select! {
+            () = tokio::time::sleep(timeout) => {
+                tracing::warn!(path = %path.display(), ?timeout, "no server has resumed the file, so its requests fail");
+            }
+            Ok(()) = async { Connection::new(file.connection)?.wait_until_ended().await } => {}
         }
     }
 
@@ -123,18 +132,25 @@ impl MountService {
 
     fn open_file(&self, name: &str, watcher: DropGuard) -> anyhow::Result<OpenedFile> {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
-        let file = match files.remove(&path).and_then(|entry| entry.kept) {
+        let file = match files.remove(&path).map(|entry| entry.file).filter(can_continue) {
             Some(file) => file,
             None => {
+                let state = StateFile::create()?;
                 let connection = kernel::remove_file(&path).and_then(|()| kernel::mount_file(&path));
-                KeptFile {
-                    connection: connection.with_context(|| format!("cannot mount {}", path.display()))?,
-                    state: None,
-                }
+                HeldFile { connection: connection.with_context(|| format!("cannot mount {}", path.display()))?, state }
             }
         };
-        files.insert(path.clone(), Entry { kept: None, _watcher: watcher });
+        files.insert(path.clone(), Entry { file: file.clone(), has_lease: true, _watcher: watcher });
         Ok(OpenedFile { path, file })
+    }
+
+    fn hold_file(&self, name: &str, file: HeldFile, watcher: DropGuard) -> anyhow::Result<bool> {
+        let (path, mut files) = (self.get_path(name)?, self.files.lock());
+        let exists = kernel::get_file_type(&path).is_some();
+        if exists {
+            files.insert(path, Entry { file, has_lease: true, _watcher: watcher });
+        }
+        Ok(exists)
     }
 
     fn remove_file(&self, name: &str) -> anyhow::Result<()> {
@@ -144,13 +160,17 @@ impl MountService {
     }
 }
 
+fn can_continue(file: &HeldFile) -> bool {
+    !has_ended(&file.connection) && file.state.read_state().is_ok_and(|state| state.can_continue())
+}
+
 /// A failure means that the client is gone, which [`MountService::serve_client`] handles like a later end.
 async fn send_reply(stream: &mut UnixStream, result: anyhow::Result<impl Serialize>) {
     let reply: Reply<_> = result.map_err(|error| format!("{error:#}"));
     drop(send_message(stream, &reply).await);
 }
 
-fn log_removal(path: &std::path::Path, result: anyhow::Result<()>) {
+fn log_removal(path: &Path, result: anyhow::Result<()>) {
     if let Err(error) = result {
         tracing::error!(path = %path.display(), %error, "cannot remove a file that has no server");
     }

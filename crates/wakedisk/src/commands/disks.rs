@@ -12,7 +12,7 @@ use super::Action;
 use crate::output::{format_fields, format_table, format_timestamp};
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("wake_options").multiple(true).requires("wake").args(["on", "if_content_version", "protocol", "write_cache", "user", "iops", "bandwidth"]))]
+#[command(group = clap::ArgGroup::new("wake_options").multiple(true).requires("wake").args(["on", "if_content_version", "protocol", "write_cache", "mappable", "user", "iops", "bandwidth"]))]
 pub struct CreateArgs {
     /// 1 to 128 letters, digits, '.', '_' and '-', starting with a letter or digit
     name: String,
@@ -98,6 +98,9 @@ struct WakeFlags {
     /// With `--protocol file`: the VMM sends flushes, so a write need not be durable before the next fsync
     #[arg(long)]
     write_cache: bool,
+    /// With `--protocol file`: the disk holds a memory snapshot, which the VMM maps and overwrites. Implies --write-cache
+    #[arg(long)]
+    mappable: bool,
     /// Let this user of the host open the socket or file, by name or id
     #[arg(long)]
     user: Option<String>,
@@ -113,6 +116,7 @@ impl WakeFlags {
             on: self.on.clone(),
             protocol: self.protocol,
             write_cache: self.write_cache,
+            mappable: self.mappable,
             user: self.user.clone(),
             limits,
             if_content_version: self.if_content_version.clone(),

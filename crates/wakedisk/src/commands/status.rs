@@ -48,7 +48,12 @@ fn format_activity(activity: &Activity) -> Vec<(&'static str, String)> {
 }
 
 fn format_write_state(export: &ExportStatus) -> Vec<(&'static str, String)> {
-    let mut fields = vec![("mode", if export.is_write_through { "write-through" } else { "write cache" }.to_owned())];
+    let mode = match export {
+        ExportStatus { is_mappable: true, .. } => "mappable",
+        ExportStatus { is_write_through: true, .. } => "write-through",
+        _ => "write cache",
+    };
+    let mut fields = vec![("mode", mode.to_owned())];
     fields.extend(export.oldest_unflushed_write_seconds.map(|age| ("oldest unflushed write", format!("{age} s"))));
     let warning = "the guest has never flushed, so its fsync may make nothing durable: check the VMM's cache mode";
     fields.extend(export.is_missing_flushes.then(|| ("warning", warning.to_owned())));

@@ -20,6 +20,7 @@ async fn refused_wake_names_its_cause_and_leaves_the_disk_asleep() {
         (build_request(false), &*format!("cannot reach the mount service at {socket_path}")),
         (WakeRequest { protocol: Protocol::BlockDevice, ..WakeRequest::default() }, "use `--protocol file`"),
         (WakeRequest { write_cache: true, ..WakeRequest::default() }, "only for protocol file"),
+        (WakeRequest { mappable: true, ..WakeRequest::default() }, "only for protocol file"),
     ] {
         let error = client.wake_disk("disk", &request).await.unwrap_err();
         assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains(expected), "{error}");

@@ -30,6 +30,7 @@ macro_rules! define_tests {
         mod $module {
             define_tests!(@test $script, $variables, "move", resumes_a_memory_snapshot_on_another_host);
             define_tests!(@test $script, $variables, "crash", keeps_its_commits_after_host_loss);
+            define_tests!(@test $script, $variables, "restart", continues_through_a_crash_of_its_daemon);
             define_tests!(@test $script, $variables, "upgrade", continues_through_an_upgrade);
             define_tests!(@test $script, $variables, "resize", sees_a_resize_and_discards);
         }
@@ -49,6 +50,12 @@ const FIRECRACKER_VARIABLES: [&str; 2] = ["WAKEDISK_FIRECRACKER", "WAKEDISK_JAIL
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn firecracker_with_its_default_cache_type_keeps_its_commits_after_host_loss() {
     run_example("firecracker", &FIRECRACKER_VARIABLES, "crash WRITE_CACHE=false").await;
+}
+
+#[tokio::test]
+#[ignore = "needs the guest that prepare.sh builds"]
+async fn firecracker_resumes_clones_of_a_memory_snapshot() {
+    run_example("firecracker", &FIRECRACKER_VARIABLES, "clone").await;
 }
 
 define_tests!(firecracker, "firecracker", super::FIRECRACKER_VARIABLES);

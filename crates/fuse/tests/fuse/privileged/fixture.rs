@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tokio::net::UnixListener;
 use tokio::runtime::Runtime;
 use wakedisk_block::BlockDevice;
-use wakedisk_fuse::{MountClient, MountService, Owner, Server, Session};
+use wakedisk_fuse::{FileOptions, MountClient, MountService, Owner, Server, Session};
 
 pub const SIZE: u64 = 1 << 30;
 pub const NAME: &str = "disk";
@@ -19,13 +19,17 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Fixture {
     pub runtime: Runtime,
-    pub client: MountClient,
+    pub client: Arc<MountClient>,
     pub path: PathBuf,
     _directory: tempfile::TempDir,
 }
 
 impl Fixture {
     pub fn start() -> Self {
+        Self::start_with_server_timeout(TIMEOUT)
+    }
+
+    pub fn start_with_server_timeout(server_timeout: Duration) -> Self {
         let directory = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o755)).tempdir().unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let (socket_path, file_directory) = (directory.path().join("socket"), directory.path().join("files"));
@@ -36,7 +40,7 @@ impl Fixture {
                 service.serve_clients(&listener).await;
             }
         });
-        let client = MountClient::new(socket_path, None);
+        let client = Arc::new(MountClient::new(socket_path, None, server_timeout));
         Self { runtime, client, path: file_directory.join(NAME), _directory: directory }
     }
 
@@ -46,7 +50,7 @@ impl Fixture {
 
     pub fn start_server(&self, session: Session, device: Arc<impl BlockDevice>) -> Server {
         let _context = self.runtime.enter();
-        Server::start(session, device, OWNER).unwrap()
+        Server::start(session, self.client.clone(), device, FileOptions { owner: OWNER, is_mappable: false }).unwrap()
     }
 
     pub fn serve_device(&self, device: &Arc<impl BlockDevice>) -> (Server, File) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use rustix::io::Errno;
 use wakedisk_block::{BlockDevice, FaultyDevice, MemoryDevice};
+use wakedisk_fuse::{FileOptions, Server};
 
 use super::fixture::*;
 
@@ -38,7 +39,6 @@ fn kept_session_continues_with_its_opens_and_waiting_requests() {
         device.set_stalled(false);
         let session = fixture.runtime.block_on(server.detach()).unwrap();
         first_write.join().unwrap();
-        fixture.runtime.block_on(fixture.client.keep_session(NAME, &session, TIMEOUT)).unwrap();
         drop((session, server));
 
         scope.spawn(|| file.write_all_at(&[2], 1).unwrap());
@@ -52,18 +52,35 @@ fn kept_session_continues_with_its_opens_and_waiting_requests() {
 
 #[test]
 fn file_without_a_server_fails_its_requests_and_is_removed() {
-    for keep_timeout in [None, Some(Duration::from_secs(1))] {
-        let (fixture, device) = (Fixture::start(), Arc::new(MemoryDevice::new(SIZE)));
-        let (server, file) = fixture.serve_device(&device);
-        let session = fixture.runtime.block_on(server.detach()).unwrap();
-        if let Some(timeout) = keep_timeout {
-            fixture.runtime.block_on(fixture.client.keep_session(NAME, &session, timeout)).unwrap();
-        }
-        drop(session);
-        assert!([Errno::CONNABORTED, Errno::NOTCONN].contains(&get_error_number(file.sync_data())));
-        assert_eq!(get_error_number(file.write_at(&[1], 0)), Errno::NOTCONN);
-        fixture.wait_until_removed();
-    }
+    let fixture = Fixture::start_with_server_timeout(Duration::from_secs(1));
+    let (server, file) = fixture.serve_device(&Arc::new(MemoryDevice::new(SIZE)));
+    drop(fixture.runtime.block_on(server.detach()).unwrap());
+    assert!([Errno::CONNABORTED, Errno::NOTCONN].contains(&get_error_number(file.sync_data())));
+    assert_eq!(get_error_number(file.write_at(&[1], 0)), Errno::NOTCONN);
+    fixture.wait_until_removed();
+}
+
+#[test]
+fn next_server_answers_the_requests_of_a_crashed_one_and_knows_its_opens() {
+    let (fixture, device) = (Fixture::start(), Arc::new(FaultyDevice::new(SIZE)));
+    let (crashing_runtime, session) = (tokio::runtime::Runtime::new().unwrap(), fixture.open_session());
+    let options = FileOptions { owner: OWNER, is_mappable: false };
+    let server =
+        crashing_runtime.block_on(async { Server::start(session, fixture.client.clone(), device.clone(), options) });
+    let file = open_file(&fixture.path).unwrap();
+    device.set_stalled(true);
+    let server = std::thread::scope(|scope| {
+        scope.spawn(|| file.write_all_at(&[1], 0).unwrap());
+        scope.spawn(|| file.read_exact_at(&mut [0], 1).unwrap());
+        fixture.runtime.block_on(device.wait_until_started(2));
+        drop((crashing_runtime, server));
+        device.set_stalled(false);
+        fixture.start_server(fixture.open_session(), device.clone())
+    });
+    assert_eq!(device.started_count(), 4);
+    assert!(fixture.runtime.block_on(server.refuse_opens(SHORT_TIMEOUT)).is_none());
+    drop(file);
+    assert!(fixture.runtime.block_on(server.refuse_opens(TIMEOUT)).is_some());
 }
 
 #[test]

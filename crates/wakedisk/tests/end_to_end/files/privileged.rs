@@ -12,6 +12,7 @@ use crate::fixture::*;
 
 mod benchmarks;
 mod life_cycle;
+mod mappings;
 mod processes;
 
 const DATA: [u8; 8192] = [7; 8192];

@@ -40,3 +40,13 @@ fn fault_campaign_on_write_through_files_finds_no_broken_promise() {
         assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
     }
 }
+
+#[test]
+fn memory_benchmark_uploads_little_more_than_the_changed_pages() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench memory --size 64M --touched-size 8M --changed-size 4M --resumptions 2 --latency 0";
+    let figures = &read_json(&mut build_command(directory.path(), command_line))["figures"];
+    assert!((1.0..1.2).contains(&figures["sleep_2_upload_ratio"].as_f64().unwrap()), "{figures}");
+    assert_eq!(figures["verified_block_count"].as_f64(), Some(16384.0), "{figures}");
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+}

@@ -16,7 +16,7 @@ async fn kill_mount_service(host: &Host) {
     let children: String = tasks.filter_map(|task| fs::read_to_string(task.path().join("children")).ok()).collect();
     let pid = children.trim().parse().unwrap();
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
-    wait_until("the exit of the service", async || !Path::new(&format!("/proc/{pid}")).exists()).await;
+    wait_until("the exit of the service", async || fs::read_link(format!("/proc/{pid}/exe")).is_err()).await;
 }
 
 #[tokio::test]
@@ -58,7 +58,7 @@ async fn waiting_requests_fail_if_the_disk_was_woken_elsewhere_during_the_restar
 }
 
 #[tokio::test]
-async fn crash_during_a_stop_fails_the_requests_without_another_start() {
+async fn requests_fail_if_the_disk_was_woken_elsewhere_after_a_crash_during_a_stop() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
     let awake_file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await;
@@ -70,8 +70,13 @@ async fn crash_during_a_stop_fails_the_requests_without_another_start() {
         host.kill();
     };
     assert!(!tokio::join!(host.terminate(), kill_host).0.unwrap().success());
+    let writer = std::thread::spawn(move || assert_requests_fail(&file));
+    fixture.get_store_control().clear_faults().await.unwrap();
+    fixture.cluster.add_host(&[]).await.unwrap();
+    read_after_forced_wake(&fixture, 1, "disk", 0).await;
+    host.restart().await.unwrap();
+    writer.join().unwrap();
     awake_file.wait_until_removed().await;
-    assert_requests_fail(&file);
 }
 
 #[tokio::test]
@@ -91,9 +96,12 @@ async fn guest_outlives_its_mount_service_and_no_mount_outlives_both() {
     let host = fixture.cluster.add_host(&[]).await.unwrap();
     let awake_file = AwakeFile::wake(&fixture, 1, "disk", &build_request(true)).await;
     let file = awake_file.open();
+    // The daemon would start another service.
+    host.pause().unwrap();
     kill_mount_service(&host).await;
     host.kill();
     assert_requests_fail(&file);
+    read_after_forced_wake(&fixture, 0, "disk", 0).await;
     host.restart().await.unwrap();
     awake_file.wait_until_removed().await;
 }
