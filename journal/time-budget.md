@@ -7,3 +7,68 @@
    with enough log servers and store shards that their links are at most half full.
 2. Does one host's peak of 20,000 flushes/s still collapse on separate machines, and how many hosts do three log servers carry? About 20 machines.
 3. When a third of 300 hosts stop, are all disks readable within 10 s, and is no live host taken over? Three hosts share each machine of the first fleet.
+
+## Method
+
+The scenario [`whole-job`](../docs/internals/bench.md#the-whole-job) at **full size**, on 181 virtual machines (AMD EPYC): 125 hosts of 6 cores that also run their guests and a
+router, 36 log servers of 4 cores, and 20 shards of 6. Hosts have default settings, except `--gc-interval 10s`, and no TLS. Each has 800 disks and 4,000 flushes/s of real
+blocks with a Zipf exponent of 1. The bucket has 2 million disks and 1.9 million purged names. It is the standard store: 20 to 200 ms, 14,000 writes/s and 22,000 reads/s.
+After 46 s of load, 42 hosts and 12 servers are stopped. Each lost host's disks are woken by force on two survivors, and the survivors raise their load by half, so that the fleet's stays.
+Every figure is from one run.
+
+## The first table, at 247c0a77
+
+There were no sandboxes in this run. Times are in s, and requests' latencies in ms. Shares are of a median host's 6 cores, up to the 90%.
+
+| | Wake of 100,000 disks | Steady flushes, 498,000/s | Recovery of 33,600 disks | Sleep of 100,000 | Verification |
+|---|---|---|---|---|---|
+| Time | **19.5** | **11.4 ms** at p50 | **32.2** | **17.5** | **38,464 disks in 46; not finished** |
+| Limit | 7.1 | 2.7 ms | 8.1 | 14.3 | About 9 |
+| Counted as | One PUT for each disk, at 14,000/s | An idle round trip of 2.25, a sync of 0.18, and 0.27 for a local NBD commit | A pack and a head for each disk, at the 8,300 writes/s that the survivors' checkpoints leave. Reading the 12 GB of logs needs 2.5 | A pack and a head for each disk | 50 GB from 20 shards at 300 MB/s, with the rate limits lifted |
+| 50% / 90% / last machine | 18.3 / 18.8 / 19.5 | Their p99: 43 / 173 / 897 ms | 31.1 / 31.6 / 32.2 | 15.2 / 15.7 / 17.5 | 3 of 125 finished |
+| One request, p50 / p99 | 2,496 / 16,031 | 11.4 / 131 | 21,693 / 28,538. Survivors' flushes: 16.6 / **5,646** | 1,770 / 12,877 | 5,201 / 35,132 |
+| Computing: the host; its guests | 7%; 1% | 27%; 11% | 37%; 12% | 12%; 1% | 10%; 1% |
+| Sending: the router and the tunnel | 10%, for 1 MB/s | 7%, for 45 MB/s | 13%, for 55 MB/s | 11%, for 23 MB/s | 14%, for 8 MB/s in |
+| The drive is busy | 0% | 0%; a server's 77% | 4%; a server's 70% | 3% | 2% |
+| Waiting | 82%, for the store, which refused 79% of the PUTs | 55%; see below | 38%. The store refused 54% of the PUTs and 50% of the GETs | 76%, for the store, which refused 75% of the PUTs | 75%, for shards that had no descriptors left |
+| Why the last were last | No tail: all share one limit | Four of the last five had lost 1.5 to 3.1 cores to steal. Others waited for slow servers | No tail: all share one limit | They had also received lost disks | The rig |
+
+A mean steady flush takes 17.1 ms: 0.8 until the generator starts it, 2.1 for its writes and NBD, and 14.2 in the host. Of those, 7.3 are the loaded tunnel's round trip, by a probe
+beside the load, and 1.8 the server's write and sync. The other 5.1 are the remainder, which was not divided further: the wait for a batch's turn, in the host and in the server. A flush takes 407 µs of the host's CPU time, 281 of them on the guests' threads.
+
+**The worst interval** of 2 s had a p99 of 447 ms before the loss, in the first one, and **9,093 ms** 26 s after it. The slowest flush took 14.7 s. No request of a guest failed, and no live host was taken over.
+
+**The bill** for requests is $78,000 a month from 14 s on, or $630 a host: 5,900 PUTs/s, of which 96% are checkpoints. Where traffic between zones costs $0.02 per GB, two remote copies of 1.56 GB/s of records add $164,000.
+
+**Limited by the rig.** Over half of a steady flush is the tunnel, which takes as much of a server's machine as the server does. A sync takes 0.18 ms alone, and 1.8 on average under this load. The read-back failed because each shard reached its 20,000
+descriptors; the three hosts that finished it were right, as were all 16,000 disks of a later run in which only 20 hosts had a load.
+
+**Extrapolated.** With 9 hosts, a sandbox's lifetime took 23.5 PUTs, 42 GETs and a LIST. So 1,000 a second need 1.7 times the standard store's write limit and 1.9 times its read limit, and cost $366,000 a month.
+
+### What broke
+
+1. **Every burst is a storm of retries.** Wakes, sleeps and takeovers do not slow down when the store throttles, so it refused up to 137,000 PUTs/s, and 72% of the heartbeats during the wakes.
+   Checkpoints do slow down, so memory filled, and the writes of at least 15 survivors waited for 5 to 9 s.
+2. **A group of two never replaces a slow server.** A member counts as slow only while the others are a punctual quorum. One server's syncs took 7 ms, and the seven hosts with the worst p99, up to 13 s, included six of its eleven. They sent
+   up to half of their flushes to the throttled bucket, for 20 s, while eleven other servers of its zone worked.
+3. **Any change of a group checkpoints all 800 disks within 5 s.** Hosts that start together all choose the servers that looked emptiest, so these had 0 to 23 hosts. With 216 replacements of slow members, that caused
+   14,000 PUTs/s at the start of the load. The loss of the zone added 66,000 checkpoints to the takeovers' requests.
+4. **A recovered disk takes 6.1 accepted PUTs and 13 GETs.** Without throttling, among 9 and 20 hosts, the last disk still took 11 to 13 s.
+
+## The smaller questions
+
+| Load, and the servers' machines | Flush p50 / p99 | Probe p50 / p99 | A server's cores; its machine's; MB/s |
+|---|---|---|---|
+| 3 hosts at 4,000/s; three of 2 cores | 6.3 / 129 | 2.9 / 28 | 0.4; 1.3; 39 |
+| 9 hosts; the same, with up to 0.9 cores stolen | 24 / 73 | 5.0 / 111 | 0.5; 1.4; 115 |
+| 9 hosts; three of 4 cores | 7.7 / 22 | 4.3 / 19 | 1.0; 2.7; 116 |
+| 13 hosts at 8,000/s; the same | 19 / 55 | 6.9 / 37 | 0.9; 2.7; 326 |
+| One host of 8 cores at 20,000/s, its first 40 s; the same | 65 / 1,683 | 3.8 / 15 | 0.2; 0.5; 59 |
+| Its next 30 s | 27 / 136 | 2.8 / 13 | 0.2; 0.7; 60 |
+
+**Three servers carry at least 104,000 flushes/s,** the load of 26 hosts of the target, with one core each. Their limit was not reached: the tunnel's queue sets the latency.
+
+**The peak no longer collapses.** No record fell back to the bucket, and the backlog shrank. The probe shows that the link had no queue. The machine was short of CPU instead: 6.4 to 7.2 of 8 cores were busy, and 8 to 11 of the host's threads waited for one.
+
+**A third of 306 hosts,** three on each machine, without log servers and without forced wakes: all 306 disks had committed again after 6.5 s (p50 6.0) and were verified, and no live host was taken over. The survivors had no disks, because of a
+wrong option. The failure on one machine was therefore that machine's.
