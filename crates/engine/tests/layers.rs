@@ -27,6 +27,7 @@ const HOST_LAYERS: Layers = &[
     &[
         "access",
         "activity",
+        "changed_blocks",
         "cordon",
         "descriptor_shortage",
         "error",
