@@ -89,6 +89,9 @@ pub struct FsckReport {
     pub unreferenced_pack_count: u64,
     /// What forks use in their ancestors' packs, summed over the forks.
     pub shared_bytes: u64,
+    /// Disks whose key is unavailable. That is no problem of their data, of which only the checksums are verified.
+    #[serde(default)]
+    pub keyless_disk_count: u64,
     pub problem_count: u64,
     /// The first of the problems.
     pub problems: Vec<String>,

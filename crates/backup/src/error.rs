@@ -23,10 +23,15 @@ impl From<BlockError> for BackupError {
 impl BackupError {
     /// Returns whether a repetition within seconds would fail in the same way.
     pub(crate) fn is_permanent(&self) -> bool {
-        use ErrorKind::{Damaged, Forbidden, InvalidArgument, Unauthorized};
+        use ErrorKind::{Damaged, Forbidden, InvalidArgument, KeyUnavailable, Unauthorized};
         match self {
-            Self::Source(error) => matches!(error.kind, Damaged | Forbidden | InvalidArgument | Unauthorized),
-            Self::Target(error) => matches!(error, EngineError::Damaged(_) | EngineError::UnsupportedFormat(_)),
+            Self::Source(error) => {
+                matches!(error.kind, Damaged | Forbidden | InvalidArgument | KeyUnavailable | Unauthorized)
+            }
+            Self::Target(error) => matches!(
+                error,
+                EngineError::Damaged(_) | EngineError::KeyUnavailable(_) | EngineError::UnsupportedFormat(_)
+            ),
         }
     }
 }

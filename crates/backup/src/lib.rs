@@ -19,6 +19,7 @@ mod restore;
 mod retention;
 mod schedule;
 mod source;
+mod tenants;
 mod verify;
 mod worker;
 

@@ -14,9 +14,12 @@ use wakedisk_store::ETag;
 use crate::dispatch::{Dispatcher, RETRY_DELAYS};
 use crate::error::{BackupError, Result};
 use crate::record::{compute_fingerprint, is_replica_name};
+use crate::tenants::follow_tenants;
 use crate::worker::{JobResult, Outcome, Task, Worker};
 
 const MAX_PROBLEM_COUNT: usize = 1000;
+/// No disk can have this name.
+const TENANTS_PROBLEM_NAME: &str = "(tenants)";
 const CONCURRENT_READ_COUNT: usize = 64;
 
 /// What a pass needs of one version of a record. The default makes it run a job.
@@ -85,6 +88,9 @@ impl Pass<'_> {
     /// Fails if the source cannot be listed.
     pub async fn run(&self) -> Result<()> {
         let capacity = self.dispatcher.get_capacity().await;
+        if let Err(error) = Box::pin(follow_tenants(self.worker)).await {
+            self.add_problem(TENANTS_PROBLEM_NAME, 0, format!("cannot follow the source's tenants: {error}"));
+        }
         let unlisted = Mutex::new(self.summaries.keys().collect::<BTreeSet<_>>());
         let damaged_names = Mutex::new(BTreeSet::new());
         let pages = stream::try_unfold(Some(None), |cursor: Option<Option<String>>| async {

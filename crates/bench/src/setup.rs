@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_api::{Client, ClientArgs, Protocol, TOKEN_VARIABLE, WakeRequest, parse_size, read_token_variable};
+use wakedisk_api::{
+    Client, ClientArgs, CreateRequest, Protocol, TOKEN_VARIABLE, WakeRequest, parse_size, read_token_variable,
+};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, ResourceUsage, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, Settings};
 use wakedisk_workload::Recorder;
@@ -35,6 +37,9 @@ pub struct SetupArgs {
     /// Use the disks of this image from `bench age` instead of empty ones. The image is not changed
     #[arg(long, value_name = "DIR", conflicts_with = "uris")]
     pub aged: Option<PathBuf>,
+    /// Create this tenant, and encrypt the disks that the benchmark creates empty with its key
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["uris", "aged"])]
+    pub tenant: Option<String>,
     /// Number of the first aged disk to use, so that several generators can share an image
     #[arg(long, value_name = "NUMBER", default_value_t = 0, requires = "aged")]
     pub first_aged_disk: usize,
@@ -217,6 +222,7 @@ impl Setup {
                 log_store_count: args.cluster.log_stores,
                 log_servers: args.cluster.build_log_server_config(),
                 token: args.cluster.read_log_server_token()?.unwrap_or(defaults.token),
+                has_key_store: args.tenant.is_some(),
                 host_args: args.cluster.host_args.clone(),
                 store: running_store.map_or(new_store, StoreConfig::External),
                 directory: args.cluster.dir.clone(),
@@ -255,6 +261,7 @@ impl Setup {
             None if self.api_clients.is_empty() => "given URIs".to_owned(),
             None => format!("{protocol}, running hosts"),
         };
+        text.extend(self.args.tenant.as_ref().map(|_| ", encrypted"));
         text.extend(self.aged_image.map(|image| format!(", {}", image.describe())));
         text
     }
@@ -347,8 +354,12 @@ impl Setup {
     }
 
     async fn create_empty_disks(&self, count: usize, size: u64) -> Result<Vec<String>> {
+        if let Some(tenant) = &self.args.tenant {
+            self.get_client(0)?.create_tenant(tenant, false).await?;
+        }
+        let request = &CreateRequest { size, labels: Default::default(), tenant: self.args.tenant.clone() };
         collect_concurrently(self.generate_disk_names(count).into_iter().enumerate().map(async |(index, name)| {
-            self.get_client(index % self.get_host_count().max(1))?.create_disk(&name, size).await?;
+            self.get_client(index % self.get_host_count().max(1))?.create_disk_with(&name, request).await?;
             Ok(name)
         }))
         .await

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
-use wakedisk_cache::{Cache, CacheStorage, FrameKey, Position};
+use wakedisk_cache::{Cache, CacheStorage, FrameKey, NewFrame, Position};
 
 const CAPACITY: u64 = 1 << 30;
 const DISK_COUNT: usize = 50;
@@ -60,7 +60,7 @@ fn insert_frame(cache: &Cache, key: FrameKey) {
 }
 
 fn prefetch_frame(cache: &Cache, key: FrameKey) {
-    cache.insert_prefetched(key.disk_id, &[(key, vec![Bytes::from_static(&FRAME)])]);
+    cache.insert_frames(key.disk_id, true, &[NewFrame { key, parts: vec![Bytes::from_static(&FRAME)], cipher: None }]);
 }
 
 /// Returns whether the read was a miss.

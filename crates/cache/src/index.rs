@@ -25,7 +25,9 @@ pub(crate) struct Record {
     pub block_count: u8,
     /// `!block_count`. No read would detect a shortened entry, and it would prevent the insert of the whole one.
     pub inverted_block_count: u8,
-    pub is_page: u16,
+    pub is_page: u8,
+    /// That of the entry's `LocalCipher`, or 0.
+    pub key_tag: u8,
 }
 
 /// A [`Record`] in memory. While an entry is linked, its nodes change only under the lock of its shard.
@@ -37,6 +39,7 @@ struct Node {
     /// Nonzero exactly while this is the first block of a linked entry.
     block_count: AtomicU8,
     secret_index: AtomicU8,
+    key_tag: AtomicU8,
 }
 
 /// A block's address plus 1, or 0 at the end of a chain.
@@ -61,6 +64,10 @@ pub(crate) struct Entry<'a> {
 impl Entry<'_> {
     pub fn get_secret_index(&self) -> u8 {
         self.nodes[0].secret_index.load(Relaxed)
+    }
+
+    pub fn get_key_tag(&self) -> u8 {
+        self.nodes[0].key_tag.load(Relaxed)
     }
 
     /// The result starts with the checksums of `block_count` blocks from `first_block`, if the entry has them all.
@@ -142,6 +149,7 @@ impl Index {
         nodes.iter().zip(records).for_each(|(node, record)| node.checksum.store(record.checksum, Relaxed));
         nodes[0].fingerprint.store(fingerprint, Relaxed);
         nodes[0].secret_index.store(secret_index, Relaxed);
+        nodes[0].key_tag.store(records[0].key_tag, Relaxed);
 
         let mut shard_blocks = self.get_shard(fingerprint).block_count.lock();
         if self.search_chain(fingerprint).is_some() {

@@ -38,7 +38,7 @@ impl Cache {
         let (mut result, mut padded) = (Lookup::Hit, Vec::new());
         for (part, part_number) in buffer.chunks_mut(PART_SIZE).zip(1..) {
             padded.resize(part.len().next_multiple_of(BLOCK_SIZE), 0);
-            match self.read_entry(&EntryKey::new(key, part_number), 0, &mut padded, read_storage) {
+            match self.read_entry(&[], &EntryKey::new(key, part_number), 0, &mut padded, read_storage) {
                 Lookup::Hit => part.copy_from_slice(&padded[..part.len()]),
                 Lookup::Miss => result = Lookup::Miss,
                 Lookup::WouldBlock => return Lookup::WouldBlock,

@@ -1,5 +1,6 @@
 //! Keeps new entries in memory while the next process has the storage, and passes them on with their owner.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -8,12 +9,15 @@ use rustc_hash::FxHashMap;
 
 use crate::allocator::EntryKind;
 use crate::checksum::EntryKey;
+use crate::encrypted::{Encryption, decrypt_blocks};
 use crate::persistence::FORMAT_VERSION;
-use crate::{BLOCK_SIZE, Cache, NewEntry};
+use crate::{BLOCK_SIZE, Cache, LocalCipher, NewEntry};
 
 /// The limit for one owner's data, and for its pages. Its guest is paused while they are passed on.
 const MAX_OWNER_BYTES: usize = 2 << 20;
 const MAX_TOTAL_BYTES: usize = 128 << 20;
+/// The bytes of an encoded entry's length. Its key tag follows.
+const LENGTH_SIZE: usize = 7;
 
 #[derive(Default)]
 pub(crate) struct Retention {
@@ -23,7 +27,7 @@ pub(crate) struct Retention {
 
 #[derive(Default)]
 struct State {
-    entries: FxHashMap<EntryKey, Bytes>,
+    entries: FxHashMap<EntryKey, (Bytes, Option<Encryption>)>,
     /// The keys of each owner and kind, and the size of their entries.
     groups: FxHashMap<(u128, EntryKind), (Vec<EntryKey>, usize)>,
     total_bytes: usize,
@@ -37,13 +41,13 @@ impl Retention {
         }
         let State { entries, groups, total_bytes } = &mut *self.state.lock();
         let (keys, group_bytes) = groups.entry((owner, kind)).or_default();
-        for NewEntry { key, parts, block_count, .. } in new_entries {
+        for NewEntry { key, parts, block_count, encryption, .. } in new_entries {
             let size = usize::from(*block_count) * BLOCK_SIZE;
             if *group_bytes + size <= MAX_OWNER_BYTES
                 && *total_bytes + size <= MAX_TOTAL_BYTES
                 && !entries.contains_key(key)
             {
-                entries.insert(*key, parts.concat().into());
+                entries.insert(*key, (parts.concat().into(), encryption.clone()));
                 keys.push(*key);
                 (*group_bytes, *total_bytes) = (*group_bytes + size, *total_bytes + size);
             }
@@ -51,10 +55,23 @@ impl Retention {
         true
     }
 
-    pub fn try_read(&self, key: &EntryKey, first_block: usize, buffer: &mut [u8]) -> bool {
+    pub fn try_read(
+        &self,
+        ciphers: &[Arc<LocalCipher>],
+        key: &EntryKey,
+        first_block: usize,
+        buffer: &mut [u8],
+    ) -> bool {
         let entry = self.is_enabled.load(Relaxed).then(|| self.state.lock().entries.get(key).cloned()).flatten();
-        let blocks = entry.as_ref().and_then(|entry| entry.get(first_block * BLOCK_SIZE..)?.get(..buffer.len()));
-        blocks.map(|blocks| buffer.copy_from_slice(blocks)).is_some()
+        let Some((data, encryption)) = entry else { return false };
+        let Some(blocks) = data.get(first_block * BLOCK_SIZE..).and_then(|data| data.get(..buffer.len())) else {
+            return false;
+        };
+        buffer.copy_from_slice(blocks);
+        encryption.is_none_or(|Encryption { key_tag, checksums }| {
+            buffer.len().is_multiple_of(BLOCK_SIZE)
+                && decrypt_blocks(ciphers, (key_tag, &checksums[first_block..]), (key, first_block), buffer)
+        })
     }
 }
 
@@ -73,10 +90,15 @@ impl Cache {
             state.total_bytes -= group_bytes;
             encoded.put_u64_le(keys.len() as u64);
             for key in keys {
-                let entry = state.entries.remove(&key).expect("each key is in one group");
+                let (entry, encryption) = state.entries.remove(&key).expect("each key is in one group");
                 encoded.put_slice(&key.0);
-                encoded.put_u64_le(entry.len() as u64);
+                encoded.put_uint_le(entry.len() as u64, LENGTH_SIZE);
+                encoded.put_u8(encryption.as_ref().map_or(0, |encryption| encryption.key_tag));
                 encoded.put_slice(&entry);
+                encryption
+                    .into_iter()
+                    .flat_map(|encryption| encryption.checksums)
+                    .for_each(|checksum| encoded.put_u64_le(checksum));
             }
         }
         encoded
@@ -91,10 +113,14 @@ impl Cache {
                 for _ in 0..encoded.try_get_u64_le().ok()? {
                     let key = EntryKey(*encoded.first_chunk()?);
                     encoded.advance(key.0.len());
-                    let length = usize::try_from(encoded.try_get_u64_le().ok()?)
-                        .ok()
-                        .filter(|&length| length <= encoded.len())?;
-                    entries.extend(self.prepare_entry(key, &[encoded.split_to(length)]));
+                    let (length, key_tag) = (encoded.try_get_uint_le(LENGTH_SIZE).ok()?, encoded.try_get_u8().ok()?);
+                    let length = usize::try_from(length).ok().filter(|&length| length <= encoded.len())?;
+                    let (entry, mut encryption) = (self.prepare_entry(key, &[encoded.split_to(length)]), None);
+                    if key_tag != 0 {
+                        let checksums = (0..length / BLOCK_SIZE).map(|_| encoded.try_get_u64_le().ok());
+                        encryption = Some(Encryption { key_tag, checksums: checksums.collect::<Option<_>>()? });
+                    }
+                    entries.extend(entry.map(|entry| NewEntry { encryption, ..entry }));
                 }
                 self.insert_entries(owner, kind, false, &entries);
             }

@@ -70,7 +70,7 @@ impl Host {
         args.extend(cluster.list_log_server_urls().iter().map(|url| format!("--log-server={url}").into()));
         args.extend(cluster.config.host_args.iter().map(OsString::from).chain(extra_args.iter().map(OsString::from)));
         let binary = cluster.config.host_binary.clone();
-        let mut variables = cluster.config.host_variables.clone();
+        let mut variables = [cluster.list_key_store_variables(), cluster.config.host_variables.clone()].concat();
         variables.push((TOKEN_VARIABLE.to_owned(), cluster.token().to_owned()));
         if !cluster.log_servers.is_empty() {
             // Unlike a flag, a variable yields to `host_args`.

@@ -1,6 +1,7 @@
 //! A local cluster for development, tests and benchmarks: an object store, hosts and log servers, each its own process.
 
 mod host;
+mod key_store;
 mod log_server;
 mod log_stores;
 mod minio;
@@ -21,6 +22,7 @@ use tempfile::TempDir;
 use wakedisk_dev_store::{ControlClient, Settings};
 
 pub use crate::host::Host;
+pub use crate::key_store::{KEY_STORE_BUCKET, MASTER_KEY_FILE_NAME};
 pub use crate::log_server::{LogServer, LogServerConfig, ZONES, parse_log_server_count};
 pub use crate::log_stores::{LOG_STORE_BUCKETS, parse_log_store_count};
 pub use crate::minio::Minio;
@@ -50,6 +52,8 @@ pub struct ClusterConfig {
     /// The hosts use this many of [`LOG_STORE_BUCKETS`]. An external store must have them.
     pub log_store_count: usize,
     pub log_servers: LogServerConfig,
+    /// The hosts use [`KEY_STORE_BUCKET`], and a master key in `directory`. An external store must have that bucket.
+    pub has_key_store: bool,
     /// Holds logs, caches and sockets, and is kept. By default, a temporary directory that is deleted.
     pub directory: Option<PathBuf>,
 }
@@ -70,6 +74,7 @@ impl ClusterConfig {
             store: StoreConfig::InMemory(Settings::default()),
             log_store_count: 0,
             log_servers: LogServerConfig::default(),
+            has_key_store: false,
             directory: None,
         }
     }
@@ -111,12 +116,15 @@ impl Cluster {
         let start_server = |index| LogServer::start(&config, index, server_directory.clone());
         let cluster = Self {
             log_servers: try_join_all((0..config.log_servers.count).map(start_server)).await?,
-            store: Store::start(&config.store, config.log_store_count, &config.store_binary, &directory).await?,
+            store: Store::start(&config, &directory).await?,
             config,
             directory,
             hosts: Mutex::default(),
             _temporary_directory: temporary_directory,
         };
+        if cluster.config.has_key_store {
+            cluster.create_master_key()?;
+        }
         cluster.add_hosts(cluster.config.host_count).await?;
         Ok(cluster)
     }

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 use wakedisk_dev_store::{DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
-use crate::{LOG_STORE_BUCKETS, Process, ReservedPort};
+use crate::{ClusterConfig, KEY_STORE_BUCKET, LOG_STORE_BUCKETS, Process, ReservedPort};
 
 #[derive(Debug, Clone)]
 pub enum StoreConfig {
@@ -65,7 +65,8 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub async fn start(config: &StoreConfig, log_store_count: usize, binary: &Path, directory: &Path) -> Result<Self> {
+    pub async fn start(cluster: &ClusterConfig, directory: &Path) -> Result<Self> {
+        let ClusterConfig { store: config, log_store_count, has_key_store, store_binary: binary, .. } = cluster;
         let settings = match config {
             StoreConfig::InMemory(settings) | StoreConfig::OnDisk(settings) | StoreConfig::Overlay(settings, _) => {
                 settings
@@ -75,8 +76,10 @@ impl Store {
         let port = ReservedPort::reserve()?;
         let mut command = Command::new(binary);
         command.arg("dev-store").arg(format!("--listen={}", port.address())).args(settings.format_flags());
-        if log_store_count > 0 {
-            command.args([DEFAULT_BUCKET].iter().chain(&LOG_STORE_BUCKETS).map(|bucket| format!("--bucket={bucket}")));
+        let format_flag = |bucket| format!("--bucket={bucket}");
+        command.arg(format_flag(DEFAULT_BUCKET)).args(has_key_store.then(|| format_flag(KEY_STORE_BUCKET)));
+        if *log_store_count > 0 {
+            command.args(LOG_STORE_BUCKETS.map(format_flag));
             command.args(settings.zonal_latency.is_none().then_some("--zonal-profile=zonal"));
         }
         if let StoreConfig::OnDisk(_) = config {

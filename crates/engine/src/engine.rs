@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use wakedisk_cache::Cache;
 use wakedisk_format::LogId;
@@ -41,6 +42,7 @@ use crate::prefetch::Prefetcher;
 use crate::takeover::{
     BindingError, Goal, Peer, PeerBinding, Peers, Recoverer, Recoveries, TakeoverRequest, run_watcher,
 };
+use crate::tenants::{KeyProvider, KeyStore, KeyStoreAccess, TenantAdmin};
 use crate::util::memory::MemoryBudget;
 use crate::util::request_scope::{check_request_scope, get_remaining_request_time};
 use crate::util::supervisor::Supervisor;
@@ -53,6 +55,8 @@ pub struct Dependencies {
     pub log_store_connector: Option<LogStoreConnector>,
     /// Without it, the host can neither use log servers nor recover a log that has records on them.
     pub log_server_connector: Option<LogServerConnector>,
+    /// Without it, every operation that needs a tenant's key fails with [`EngineError::KeyUnavailable`].
+    pub key_store: Option<KeyStoreAccess>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub peers: Arc<dyn Peers>,
@@ -74,6 +78,7 @@ pub struct Engine {
     collector: Arc<Collector>,
     manager: Arc<DiskManager>,
     fsck: Fsck,
+    pub tenants: TenantAdmin,
 }
 
 impl Deref for Engine {
@@ -107,7 +112,7 @@ impl Engine {
         dependencies: Dependencies,
         capabilities: Capabilities,
     ) -> Result<Self> {
-        let Dependencies { backend, log_store_connector, log_server_connector, cache, environment, peers } =
+        let Dependencies { backend, log_store_connector, log_server_connector, key_store, cache, environment, peers } =
             dependencies;
         let supervisor = Supervisor::new(environment.clone());
         let counters = Arc::new(Counters::default());
@@ -139,7 +144,10 @@ impl Engine {
         });
         let log_servers = LogServers::new(log_server_connector);
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
-        futures::try_join!(
+        let key_store =
+            OptionFuture::from(key_store.map(|access| Box::pin(KeyStore::open(access, environment.clone()))));
+        let (key_store, ..) = futures::try_join!(
+            async { key_store.await.transpose() },
             log_stores::probe_log_stores(&own_log_stores),
             admission::check_bucket(&config, &gate, &descriptors)
         )?;
@@ -148,7 +156,16 @@ impl Engine {
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
-        let packs = PackStore::new(config.clone(), reader, cache);
+        let keys = KeyProvider::new(key_store, store.clone());
+        let tenants = TenantAdmin {
+            config: config.clone(),
+            environment: environment.clone(),
+            store: store.clone(),
+            gate: gate.clone(),
+            keys: keys.clone(),
+            listed_tenants: Mutex::default(),
+        };
+        let packs = PackStore::new(config.clone(), reader, cache, keys.clone());
         let fetcher = packs.fetcher.clone();
 
         let (logs, disks) = (Arc::new(OwnLogs::default()), Arc::new(OpenDisks::default()));
@@ -273,6 +290,9 @@ impl Engine {
             disks: disks.clone(),
         };
         supervisor.spawn_service("holder sweep", holder_sweep.run());
+        if keys.has_key_store() {
+            supervisor.spawn_service("tenant poll", keys.clone().poll_tenants());
+        }
         start_collector(&collector);
         for store in own_log_stores.iter().map(|log_store| log_store.store.clone()).chain([store.clone()]) {
             supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
@@ -280,7 +300,14 @@ impl Engine {
 
         let manager = Arc::new_cyclic(|this| DiskManager {
             catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone()),
-            creator: HeadCreator::new(environment.clone(), gate.clone(), heads.clone(), collector.clone()),
+            creator: HeadCreator::new(
+                config.clone(),
+                environment.clone(),
+                gate.clone(),
+                keys,
+                heads.clone(),
+                collector.clone(),
+            ),
             config,
             environment: environment.clone(),
             supervisor: supervisor.clone(),
@@ -315,6 +342,7 @@ impl Engine {
             collector,
             manager,
             fsck,
+            tenants,
         })
     }
 

@@ -78,6 +78,7 @@ impl EngineError {
             FormatError::UnsupportedVersion { .. } => {
                 Self::UnsupportedFormat(format!("cannot read object {object}: {error}"))
             }
+            FormatError::MissingKey(_) => Self::KeyUnavailable(format!("cannot read object {object}: {error}")),
             _ => Self::from_damaged_object(object, error),
         }
     }

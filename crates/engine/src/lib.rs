@@ -18,6 +18,7 @@ mod packs;
 mod prefetch;
 mod protocol;
 mod takeover;
+mod tenants;
 mod util;
 
 pub use bucket::{ContentVersion, ExportId, LogStoreConnector};
@@ -36,9 +37,11 @@ pub use lifecycle::{
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use tenants::{DiskKeys, KeyProvider, KeyStoreAccess, RewrapReport, TenantAdmin, TenantInfo, TenantPage};
 pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::RequestScope;
 pub use wakedisk_format::{
-    AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, LOG_STORE_COUNT, Labels, LastHolder, LogId,
-    LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SnapshotName, TenantName,
+    AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId, LOG_STORE_COUNT,
+    Labels, LastHolder, LogId, LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SecretKey,
+    SnapshotName, TenantName, TenantState,
 };

@@ -14,6 +14,7 @@ const ENGINE_LAYERS: Layers = &[
     &["protocol"],
     &["pacing"],
     &["bucket"],
+    &["tenants"],
     &["packs"],
     &["log"],
     &["prefetch", "takeover"],
@@ -45,7 +46,7 @@ const HOST_LAYERS: Layers = &[
     &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
     &["api_connections", "exports", "restrictions", "transfers"],
     &["api_server", "daemon", "handover", "restart"],
-    &["credentials", "placement"],
+    &["credentials", "master_keys", "placement"],
     &["config_check", "routes"],
     &["log_server_process", "process"],
 ];

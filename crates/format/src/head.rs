@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::section::{append_section, decode_section};
 use crate::{
-    AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, LogId, ManifestRef, PackPosition,
+    AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, KeyId, LogId, ManifestRef, PackPosition,
     PagedSnapshots, PinId, SnapshotId, SnapshotName, TenantName, decode_object, encode_finalized_object, encode_object,
     is_finalized_object,
 };
@@ -175,10 +176,22 @@ impl ContentId {
     }
 }
 
-/// The tenant of a disk. It never changes.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The tenant whose keys encrypt a disk's own packs and records. It never changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskTenant {
     pub name: TenantName,
+    /// Tells the tenant from one with the same name in another key store.
+    pub id: KeyId,
+    /// The other tenants of the disk's ancestors.
+    pub bases: Vec<BaseTenant>,
+    /// An ancestor has no tenant. Otherwise a plaintext frame is damage.
+    pub has_plaintext_base: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseTenant {
+    pub name: TenantName,
+    pub id: KeyId,
 }
 
 pub type Labels = BTreeMap<String, String>;

@@ -7,8 +7,9 @@ use wakedisk_block::SECTOR_SIZE;
 use crate::{
     AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
     Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head, LANES_PER_RANGE,
-    LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, PackPosition, Pin, Record,
-    RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage, WRITE_QUORUM,
+    LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, MasterKeyRecord,
+    PackPosition, Pin, Record, RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage,
+    TenantRecord, TenantState, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -48,6 +49,7 @@ impl Invariants for GcClock {}
 impl Invariants for GcBatch {}
 impl Invariants for GcAudit {}
 impl Invariants for Marker {}
+impl Invariants for MasterKeyRecord {}
 impl Invariants for GroupMarker {}
 impl Invariants for RunUsage {}
 impl Invariants for Pin {}
@@ -96,6 +98,22 @@ impl Invariants for Head {
             "successor is set in a head that is live, has snapshots or is final"
         );
         check_snapshots(snapshots)?;
+        Ok(())
+    }
+}
+
+impl Invariants for TenantRecord {
+    fn check_invariants(&self) -> Result<(), FormatError> {
+        let Self { state, disabled_at, wrapped_keys, .. } = self;
+        let length = wrapped_keys.len();
+        ensure!(
+            (*state == TenantState::Destroyed) == (length == 0),
+            "wrapped_keys has {length} bytes in state {state:?}"
+        );
+        ensure!(
+            (*state == TenantState::Enabled) == disabled_at.is_none(),
+            "disabled_at is {disabled_at:?} in state {state:?}"
+        );
         Ok(())
     }
 }

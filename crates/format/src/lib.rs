@@ -6,6 +6,7 @@
 mod backup;
 mod bucket_format;
 mod checkpoint_table;
+mod cipher;
 mod format1;
 mod gc_queue;
 mod head;
@@ -27,18 +28,20 @@ mod run;
 mod schema;
 mod section;
 mod snapshot_pages;
+mod tenant;
 mod zone;
 
 pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_backup_object};
 pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
+pub use cipher::{KEY_SIZE, KeyBytes, KeyId, SecretKey, SectionCipher};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use gc_queue::{
     GC_AUDIT_KEY, GC_CLOCK_KEY, GC_QUEUE_PREFIX, GcAudit, GcBatch, GcBatchKey, GcClock, GcEntry, GcScan, GcTimer,
 };
 pub use head::{
-    ContentId, DiskState, DiskTenant, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin, ReleaseReason,
-    Reservation, Snapshot, Successor,
+    BaseTenant, ContentId, DiskState, DiskTenant, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin,
+    ReleaseReason, Reservation, Snapshot, Successor,
 };
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
@@ -59,15 +62,19 @@ pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable,
 pub use object::{
     CordonState, Marker, StoredObject, decode_object, encode_finalized_object, encode_object, is_finalized_object,
 };
-pub use pack::{Location, PackBuilder, decode_pack_entry};
+pub use pack::{Location, PackBuilder, decode_frame, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
 pub use record::{Dictionary, Record, RecordDecoder, RecordWindow};
 pub use run::{Directory, RunLayout, RunRef, RunUsage, Spread, WINDOW_CHUNK_COUNT};
-pub use section::{Codec, FormatError};
+pub use section::{Codec, FormatError, get_section_key_id};
 pub use snapshot_pages::{
     PagedSnapshots, SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, hash_snapshot_id,
     hash_snapshot_name,
+};
+pub use tenant::{
+    MASTER_KEY_RECORD_KEY, MasterKeyRecord, TENANTS_PREFIX, TenantRecord, TenantState, format_tenant_key,
+    parse_tenant_key,
 };
 pub use wakedisk_block::BLOCK_SIZE;
 

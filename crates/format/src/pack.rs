@@ -3,8 +3,8 @@
 use az::StrictAs;
 use bytes::Bytes;
 
-use crate::section::{append_section, copy_section, decode_section, verify_section};
-use crate::{Codec, FormatError, PackId, StoredPage, encode_page};
+use crate::section::{Envelope, decode_section_with_key, verify_section};
+use crate::{Codec, FormatError, PackId, SecretKey, SectionCipher, StoredPage, encode_page};
 
 /// The version of the sections of a pack. A frame is the same in both versions, and a page has a version of its own.
 const ENTRY_VERSION: u8 = 2;
@@ -35,12 +35,18 @@ fn encode_context(pack: PackId, offset: u32) -> [u8; 36] {
 pub struct PackBuilder {
     id: PackId,
     codec: Codec,
+    /// Encrypts frames. Pages are plaintext, so that GC and fsck need no key.
+    cipher: Option<SectionCipher>,
     bytes: Vec<u8>,
 }
 
 impl PackBuilder {
     pub fn new(id: PackId, codec: Codec, capacity: usize) -> Self {
-        Self { id, codec, bytes: Vec::with_capacity(capacity) }
+        Self { id, codec, cipher: None, bytes: Vec::with_capacity(capacity) }
+    }
+
+    pub fn with_cipher(self, cipher: Option<SectionCipher>) -> Self {
+        Self { cipher, ..self }
     }
 
     pub fn id(&self) -> PackId {
@@ -51,22 +57,44 @@ impl PackBuilder {
         self.bytes.len() as u64
     }
 
-    pub fn append_frame(&mut self, raw: &[u8]) -> Location {
+    fn append_entry<T>(&mut self, append: impl FnOnce(Envelope, &mut Vec<u8>) -> T) -> (Location, T) {
         let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
-        append_section(&mut self.bytes, &encode_context(self.id, offset), ENTRY_VERSION, self.codec, raw);
-        Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize).strict_as::<u32>() }
+        let context = &encode_context(self.id, offset);
+        let result =
+            append(Envelope { context, version: ENTRY_VERSION, cipher: self.cipher.as_ref() }, &mut self.bytes);
+        (Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize).strict_as::<u32>() }, result)
     }
 
-    /// Verifies the entry at `source`, which starts at `bytes[0]`, and appends it without compressing it again.
-    pub fn copy_entry(&mut self, source: Location, bytes: &[u8]) -> Result<Location, FormatError> {
-        let offset = u32::try_from(self.bytes.len()).expect("a pack is smaller than 4 GiB");
+    pub fn append_frame(&mut self, raw: &[u8]) -> Location {
+        let codec = self.codec;
+        self.append_entry(|envelope, output| envelope.append_section(output, codec, raw)).0
+    }
+
+    /// Verifies the frame at `source`, which starts at `bytes[0]` and is encrypted with `key`, and appends it without
+    /// compressing it again.
+    pub fn copy_frame(
+        &mut self,
+        source: Location,
+        bytes: &[u8],
+        key: Option<&SecretKey>,
+    ) -> Result<Location, FormatError> {
         let old_context = encode_context(source.pack, source.offset);
-        copy_section(&mut self.bytes, &encode_context(self.id, offset), &old_context, bytes)?;
-        Ok(Location { pack: self.id, offset, length: (self.bytes.len() - offset as usize).strict_as::<u32>() })
+        let (location, result) =
+            self.append_entry(|envelope, output| envelope.copy_section(output, &old_context, key, bytes));
+        result.map(|()| location)
     }
 
     pub fn append_page(&mut self, page: &impl StoredPage) -> Location {
-        self.append_frame(&encode_page(page))
+        self.append_page_payload(&encode_page(page))
+    }
+
+    /// `payload` is a result of [`encode_page`].
+    pub fn append_page_payload(&mut self, payload: &[u8]) -> Location {
+        let codec = self.codec;
+        self.append_entry(|envelope, output| {
+            Envelope { cipher: None, ..envelope }.append_section(output, codec, payload)
+        })
+        .0
     }
 
     /// Returns the stored bytes at `location`, which this builder has returned.
@@ -87,7 +115,13 @@ impl Location {
     }
 }
 
-/// Verifies and decompresses the entry at `location`, which starts at `bytes[0]`.
+/// Verifies and decompresses the plaintext entry at `location`, which starts at `bytes[0]`.
 pub fn decode_pack_entry(location: Location, bytes: &[u8]) -> Result<Bytes, FormatError> {
-    Ok(decode_section(&encode_context(location.pack, location.offset), ENTRY_VERSION, bytes)?.payload.into())
+    decode_frame(location, bytes, None)
+}
+
+/// Like [`decode_pack_entry`]. The frame must be encrypted if `key` is given.
+pub fn decode_frame(location: Location, bytes: &[u8], key: Option<&SecretKey>) -> Result<Bytes, FormatError> {
+    let context = encode_context(location.pack, location.offset);
+    Ok(decode_section_with_key(&context, ENTRY_VERSION, bytes, key)?.payload.into())
 }

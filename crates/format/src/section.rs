@@ -5,11 +5,15 @@
 //! The checksum also covers a *context* that is not stored: the object's key, or the entry's location in a pack.
 //! Intact bytes that are read from the wrong location therefore fail verification too.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use az::StrictAs;
 use crc_fast::{CrcAlgorithm, Digest};
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
+
+use crate::cipher::{CIPHER_OVERHEAD, read_key_id};
+use crate::{FINALIZED_VERSION, KeyId, SecretKey, SectionCipher};
 
 const HEADER_SIZE: usize = 10;
 const CHECKSUM_SIZE: usize = 8;
@@ -22,6 +26,10 @@ const SMALL_HASH_LOG: u32 = 12;
 const SMALL_INPUT_SIZE: usize = 32 << 10;
 /// The payload is the name of a dictionary with its varint length, and a zstd frame that needs that dictionary.
 const DICTIONARY_CODEC: u8 = 3;
+/// In the codec byte. The data, which follows any dictionary name, is encrypted.
+const ENCRYPTION_FLAG: u8 = 0x80;
+/// The version of every encrypted section.
+const ENCRYPTED_VERSION: u8 = FINALIZED_VERSION;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
@@ -35,6 +43,9 @@ pub enum FormatError {
     /// The bytes are intact, so they must never be discarded as damage.
     #[error("it has format version {version}, and this release reads up to version {max_version}; upgrade this host")]
     UnsupportedVersion { version: u8, max_version: u8 },
+    /// The checksum is correct, so the bytes must never be discarded as damage either.
+    #[error("it is encrypted with the key {0}, which its tenant's record in the key store lacks")]
+    MissingKey(KeyId),
     #[error("checksum mismatch")]
     ChecksumMismatch,
     #[error("malformed: {0}")]
@@ -110,58 +121,97 @@ fn decompress_frame(frame: &[u8], dictionary: &[u8], raw_length: usize) -> Resul
     Ok(raw)
 }
 
-/// Appends a section to `output`. The payload is stored uncompressed if `codec` does not shrink it.
+/// Appends a plaintext section to `output`.
 pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, codec: Codec, raw: &[u8]) {
-    let compressed = compress_payload(codec, raw);
-    let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
-    append_envelope(output, context, [version, codec as u8], raw.len(), &[payload]);
+    Envelope { context, version, cipher: None }.append_section(output, codec, raw);
 }
 
-/// Appends a section whose payload is `frames`, which together decompress to `raw_length` bytes.
-pub(crate) fn append_zstd_section(
-    output: &mut Vec<u8>,
-    context: &[u8],
-    version: u8,
-    raw_length: usize,
-    frames: &[&[u8]],
-) {
-    append_envelope(output, context, [version, Codec::Zstd as u8], raw_length, frames);
+/// How a section is written: compressed, then encrypted, then checksummed, so that verification needs no key.
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope<'a> {
+    pub context: &'a [u8],
+    /// An encrypted section has [`ENCRYPTED_VERSION`] instead.
+    pub version: u8,
+    pub cipher: Option<&'a SectionCipher>,
 }
 
-/// Appends a section that is compressed against `dictionary`, which a reader finds by `name`. `dictionary` must not
-/// start with zstd's magic number for trained dictionaries.
-pub(crate) fn append_section_with_dictionary(
-    output: &mut Vec<u8>,
-    context: &[u8],
-    version: u8,
-    name: &[u8],
-    dictionary: &[u8],
-    raw: &[u8],
-) {
-    let (mut payload, mut frame) = (Vec::new(), Vec::with_capacity(compress_bound(raw.len())));
-    COMPRESSOR
-        .with_borrow_mut(|compressor| compressor.compress_using_dict(&mut frame, raw, dictionary, ZSTD_LEVEL))
-        .expect("frame has the capacity of compress_bound");
-    prost::encoding::encode_varint(name.len() as u64, &mut payload);
-    payload.extend_from_slice(name);
-    append_envelope(output, context, [version, DICTIONARY_CODEC], raw.len(), &[&payload, &frame]);
+impl Envelope<'_> {
+    /// The payload is stored uncompressed if `codec` does not shrink it.
+    pub fn append_section(self, output: &mut Vec<u8>, codec: Codec, raw: &[u8]) {
+        let compressed = compress_payload(codec, raw);
+        let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
+        self.append_parts(output, codec as u8, raw.len(), &[], &[payload]);
+    }
+
+    /// Appends a section whose payload is `frames`, which together decompress to `raw_length` bytes.
+    pub fn append_zstd_section(self, output: &mut Vec<u8>, raw_length: usize, frames: &[&[u8]]) {
+        self.append_parts(output, Codec::Zstd as u8, raw_length, &[], frames);
+    }
+
+    /// Appends a section that is compressed against `dictionary`, which a reader finds by `name`. `dictionary` must not
+    /// start with zstd's magic number for trained dictionaries.
+    pub fn append_section_with_dictionary(self, output: &mut Vec<u8>, name: &[u8], dictionary: &[u8], raw: &[u8]) {
+        let (mut prefix, mut frame) = (Vec::new(), Vec::with_capacity(compress_bound(raw.len())));
+        COMPRESSOR
+            .with_borrow_mut(|compressor| compressor.compress_using_dict(&mut frame, raw, dictionary, ZSTD_LEVEL))
+            .expect("frame has the capacity of compress_bound");
+        prost::encoding::encode_varint(name.len() as u64, &mut prefix);
+        prefix.extend_from_slice(name);
+        self.append_parts(output, DICTIONARY_CODEC, raw.len(), &prefix, &[&frame]);
+    }
+
+    /// Appends the section at the start of `bytes`, which has `old_context` and `old_key`, without decompressing it.
+    pub fn copy_section(
+        self,
+        output: &mut Vec<u8>,
+        old_context: &[u8],
+        old_key: Option<&SecretKey>,
+        bytes: &[u8],
+    ) -> Result<(), FormatError> {
+        let covered = verify_section(old_context, bytes)?;
+        if self.cipher.is_none() && old_key.is_none() && !is_encrypted(covered) {
+            output.extend_from_slice(covered);
+            output.extend(compute_checksum(self.context, covered));
+            return Ok(());
+        }
+        assert!(self.cipher.is_some() || old_key.is_none(), "an encrypted section is copied without a cipher");
+        check_section_version(covered, self.version)?;
+        let (raw_length, data) = (get_raw_length(covered)?, open_data(old_context, covered, old_key)?);
+        let prefix = &covered[HEADER_SIZE..find_data(covered)?.1];
+        self.append_parts(output, get_codec(covered), raw_length, prefix, &[&data]);
+        Ok(())
+    }
+
+    /// `prefix` is authenticated, but not encrypted.
+    fn append_parts(self, output: &mut Vec<u8>, codec: u8, raw_length: usize, prefix: &[u8], parts: &[&[u8]]) {
+        assert!(raw_length <= MAX_RAW_SIZE, "section of {raw_length} bytes exceeds MAX_RAW_SIZE");
+        let (start, overhead) = (output.len(), prefix.len() + self.cipher.map_or(0, |_| CIPHER_OVERHEAD));
+        let payload_length = overhead + parts.iter().map(|part| part.len()).sum::<usize>();
+        output.reserve(HEADER_SIZE + payload_length + CHECKSUM_SIZE);
+        output.extend(self.cipher.map_or([self.version, codec], |_| [ENCRYPTED_VERSION, codec | ENCRYPTION_FLAG]));
+        output.extend(raw_length.strict_as::<u32>().to_le_bytes());
+        output.extend(payload_length.strict_as::<u32>().to_le_bytes());
+        output.extend_from_slice(prefix);
+        match self.cipher {
+            Some(cipher) => cipher.append_encrypted(output, start, self.context, parts),
+            None => parts.iter().for_each(|part| output.extend_from_slice(part)),
+        }
+        output.extend(compute_checksum(self.context, &output[start..]));
+    }
 }
 
-fn append_envelope(
-    output: &mut Vec<u8>,
-    context: &[u8],
-    version_and_codec: [u8; 2],
-    raw_length: usize,
-    payload: &[&[u8]],
-) {
-    assert!(raw_length <= MAX_RAW_SIZE, "section of {raw_length} bytes exceeds MAX_RAW_SIZE");
-    let (start, payload_length) = (output.len(), payload.iter().map(|part| part.len()).sum::<usize>());
-    output.reserve(HEADER_SIZE + payload_length + CHECKSUM_SIZE);
-    output.extend(version_and_codec);
-    output.extend(raw_length.strict_as::<u32>().to_le_bytes());
-    output.extend(payload_length.strict_as::<u32>().to_le_bytes());
-    payload.iter().for_each(|part| output.extend_from_slice(part));
-    output.extend(compute_checksum(context, &output[start..]));
+/// `section` has at least a header.
+fn is_encrypted(section: &[u8]) -> bool {
+    section[1] & ENCRYPTION_FLAG != 0
+}
+
+fn get_codec(section: &[u8]) -> u8 {
+    section[1] & !ENCRYPTION_FLAG
+}
+
+fn get_raw_length(section: &[u8]) -> Result<usize, FormatError> {
+    let length = get_header_length(section, 2);
+    if length <= MAX_RAW_SIZE { Ok(length) } else { Err(FormatError::from_cause(format!("raw length {length}"))) }
 }
 
 fn get_header_length(section: &[u8], at: usize) -> usize {
@@ -186,17 +236,9 @@ pub(crate) fn verify_section<'a>(context: &[u8], bytes: &'a [u8]) -> Result<&'a 
     Ok(covered)
 }
 
-/// Appends the section at the start of `bytes` to `output` under `new_context`, without decompressing it.
-pub(crate) fn copy_section(
-    output: &mut Vec<u8>,
-    new_context: &[u8],
-    old_context: &[u8],
-    bytes: &[u8],
-) -> Result<(), FormatError> {
-    let covered = verify_section(old_context, bytes)?;
-    output.extend_from_slice(covered);
-    output.extend(compute_checksum(new_context, covered));
-    Ok(())
+/// `max_version` is that of plaintext.
+fn check_section_version(covered: &[u8], max_version: u8) -> Result<(), FormatError> {
+    check_version(covered[0], if is_encrypted(covered) { ENCRYPTED_VERSION } else { max_version })
 }
 
 /// Like [`verify_section`], and also checks the version.
@@ -206,49 +248,78 @@ pub(crate) fn verify_section_version<'a>(
     bytes: &'a [u8],
 ) -> Result<&'a [u8], FormatError> {
     let covered = verify_section(context, bytes)?;
-    check_version(covered[0], max_version).map(|()| covered)
+    check_section_version(covered, max_version).map(|()| covered)
 }
 
-/// Splits a payload of [`DICTIONARY_CODEC`] into the name and the rest.
-fn split_dictionary_name(mut payload: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
+/// Returns the name of the dictionary of `section`, if it has one, and the offset of the data that follows.
+fn find_data(section: &[u8]) -> Result<(Option<&[u8]>, usize), FormatError> {
+    let truncation = FormatError::Truncated { expected: HEADER_SIZE, found: section.len() };
+    let mut payload = section.get(HEADER_SIZE..).ok_or(truncation)?;
+    if get_codec(section) != DICTIONARY_CODEC {
+        return Ok((None, HEADER_SIZE));
+    }
     let length = prost::decode_length_delimiter(&mut payload).map_err(FormatError::from_cause)?;
-    payload
+    let (name, data) = payload
         .split_at_checked(length)
-        .ok_or_else(|| FormatError::from_cause(format!("dictionary name of {length} bytes")))
+        .ok_or_else(|| FormatError::from_cause(format!("dictionary name of {length} bytes")))?;
+    Ok((Some(name), section.len() - data.len()))
 }
 
 /// Returns the name of the dictionary that the section at the start of `bytes` needs, without verifying it.
 pub(crate) fn get_dictionary_name(bytes: &[u8]) -> Option<&[u8]> {
-    let payload = bytes.get(HEADER_SIZE..).filter(|_| bytes[1] == DICTIONARY_CODEC)?;
-    split_dictionary_name(payload).ok().map(|(name, _)| name)
+    find_data(bytes).ok()?.0
 }
 
-/// Verifies and decompresses the section at the start of `bytes`.
+/// Returns the id of the key that the section at the start of `bytes` needs, without verifying it.
+pub fn get_section_key_id(bytes: &[u8]) -> Option<KeyId> {
+    let (_, start) = find_data(bytes).ok()?;
+    read_key_id(&bytes[start..]).filter(|_| is_encrypted(bytes))
+}
+
+/// Returns the compressed data of the verified section `covered`, which must be encrypted exactly if `key` is given.
+fn open_data<'a>(context: &[u8], covered: &'a [u8], key: Option<&SecretKey>) -> Result<Cow<'a, [u8]>, FormatError> {
+    let (_, start) = find_data(covered)?;
+    match (is_encrypted(covered), key) {
+        (false, None) => Ok(covered[start..].into()),
+        (true, Some(key)) => key.decrypt(context, covered, start).map(Cow::from),
+        (false, Some(_)) => Err(FormatError::from_cause("the section is plaintext, expected ciphertext")),
+        (true, None) => Err(FormatError::from_cause("the section is encrypted, expected plaintext")),
+    }
+}
+
+/// Verifies and decompresses the plaintext section at the start of `bytes`.
 pub(crate) fn decode_section(context: &[u8], max_version: u8, bytes: &[u8]) -> Result<Section, FormatError> {
-    decode_section_with_dictionary(context, max_version, bytes, |_| {
+    decode_section_with_key(context, max_version, bytes, None)
+}
+
+/// Like [`decode_section`]. The section must be encrypted if `key` is given.
+pub(crate) fn decode_section_with_key(
+    context: &[u8],
+    max_version: u8,
+    bytes: &[u8],
+    key: Option<&SecretKey>,
+) -> Result<Section, FormatError> {
+    decode_section_with_dictionary(context, max_version, bytes, key, |_| {
         Err(FormatError::from_cause("only records have a dictionary"))
     })
 }
 
-/// Like [`decode_section`]. `load_dictionary` is given the name of the dictionary, if the section has one.
+/// Like [`decode_section_with_key`]. `load_dictionary` is given the name of the dictionary, if the section has one.
 pub(crate) fn decode_section_with_dictionary(
     context: &[u8],
     max_version: u8,
     bytes: &[u8],
+    key: Option<&SecretKey>,
     load_dictionary: impl FnOnce(&[u8]) -> Result<Vec<u8>, FormatError>,
 ) -> Result<Section, FormatError> {
     let covered = verify_section_version(context, max_version, bytes)?;
-    let (raw_length, payload) = (get_header_length(covered, 2), &covered[HEADER_SIZE..]);
-    let raw = match covered[1] {
-        _ if raw_length > MAX_RAW_SIZE => return Err(FormatError::from_cause(format!("raw length {raw_length}"))),
-        0 => payload.to_vec(),
-        1 => lz4_flex::block::decompress(payload, raw_length).map_err(FormatError::from_cause)?,
-        2 => decompress_frame(payload, &[], raw_length)?,
-        DICTIONARY_CODEC => {
-            let (name, frame) = split_dictionary_name(payload)?;
-            decompress_frame(frame, &load_dictionary(name)?, raw_length)?
-        }
-        codec => return Err(FormatError::from_cause(format!("unknown codec {codec}"))),
+    let (raw_length, data) = (get_raw_length(covered)?, open_data(context, covered, key)?);
+    let raw = match (get_codec(covered), get_dictionary_name(covered)) {
+        (0, _) => data.into_owned(),
+        (1, _) => lz4_flex::block::decompress(&data, raw_length).map_err(FormatError::from_cause)?,
+        (2, _) => decompress_frame(&data, &[], raw_length)?,
+        (_, Some(name)) => decompress_frame(&data, &load_dictionary(name)?, raw_length)?,
+        (codec, None) => return Err(FormatError::from_cause(format!("unknown codec {codec}"))),
     };
     if raw.len() != raw_length {
         return Err(FormatError::from_cause(format!("payload has {} bytes, expected {raw_length}", raw.len())));

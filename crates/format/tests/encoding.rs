@@ -305,3 +305,22 @@ fn accepts_only_server_groups_with_distinct_zones_and_incarnations() {
     }
     assert!(LogDescriptor { features: Features::empty(), ..descriptor }.check_invariants().is_err());
 }
+
+/// The expected bytes come from another implementation of HMAC-SHA256 and AES-256-GCM.
+#[test]
+fn encrypts_a_frame_as_specified() {
+    let (key, location) = (SecretKey::new(&[1; KEY_SIZE]), create_location(0));
+    let cipher = SectionCipher::new(key.clone(), 2);
+    let mut builder = PackBuilder::new(location.pack, Codec::None, 0).with_cipher(Some(cipher));
+    let [first, second] = [(); 2].map(|()| builder.append_frame(b"data"));
+    let entry = builder.get_entry(first);
+    let digits = String::from_iter(entry[..entry.len() - 8].iter().map(|byte| format!("{byte:02x}")));
+    let expected =
+        "0580040000002c0000009c681b5df96f1935000000000000000000000000000000023d117a3d466adaee7a2f8b845b3ae52e771b1f57";
+    assert_eq!(digits, expected);
+    assert_eq!(decode_frame(first, entry, Some(&key)).unwrap(), b"data"[..]);
+    assert_ne!(builder.get_entry(second)[34..38], entry[34..38]);
+    let other_key = SecretKey::new(&[2; KEY_SIZE]);
+    assert_eq!(decode_frame(first, entry, Some(&other_key)), Err(FormatError::MissingKey(key.id())));
+    assert_eq!(format!("{key:?}"), format!("SecretKey({})", key.id()));
+}

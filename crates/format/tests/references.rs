@@ -18,7 +18,7 @@ fn create_id(generation: u64) -> RecordId {
 /// Returns a record that writes `data` to a new block, with its encoding.
 fn encode_block(window: &mut RecordWindow, id: RecordId, data: &[u8]) -> (Record, Vec<u8>) {
     let record = Record { blocks: vec![(id.generation, Bytes::copy_from_slice(data))], ..Record::default() };
-    let encoded = record.encode_with_dictionary(id, Codec::Zstd, &window.add_record(id, &record));
+    let encoded = record.encode_with_dictionary(id, Codec::Zstd, &window.add_record(id, &record), None);
     (record, encoded)
 }
 

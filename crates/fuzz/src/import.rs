@@ -36,6 +36,7 @@ pub fn check_upload(input: &[u8]) -> AcceptedKinds {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn import_extents(extents: &[DataExtent]) -> (bool, Bytes) {
     let dependencies = Dependencies {
+        key_store: None,
         log_store_connector: None,
         log_server_connector: None,
         backend: MemoryStore::default().connect(0),

@@ -1,6 +1,7 @@
 //! Fuzz targets for the parsers of guest, client and stored input. See `docs/internals/testing.md`.
 
 mod changes;
+mod encryption;
 mod fuse;
 mod import;
 mod keys;
@@ -23,6 +24,7 @@ pub type Target = fn(&[u8]) -> AcceptedKinds;
 pub fn find_target(name: &str) -> Option<Target> {
     Some(match name {
         "changes" => changes::check_responses,
+        "encryption" => encryption::check_input,
         "fuse" => fuse::check_request,
         "import" => import::check_upload,
         "keys" => keys::check_key,

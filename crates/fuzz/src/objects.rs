@@ -10,8 +10,8 @@ use crate::AcceptedKinds;
 
 const KEY: &str = "key";
 /// The checksum contexts of a record id and a pack location whose fields are all zero, except for generation 1.
-const RECORD_CONTEXT: [u8; 18] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
-const LOCATION_CONTEXT: [u8; 36] = [0; 36];
+pub const RECORD_CONTEXT: [u8; 18] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+pub const LOCATION_CONTEXT: [u8; 36] = [0; 36];
 const BATCH_CONTEXT: [u8; 28] = [0; 28];
 
 struct Checker<'a> {

@@ -54,6 +54,11 @@ fn replays_token_files() {
 }
 
 #[test]
+fn replays_encrypted_inputs() {
+    replay_corpus("encryption", ["frame", "record", "tenant record", "master key record", "master key file"]);
+}
+
+#[test]
 fn replays_changes() {
     replay_corpus("changes", ["page", "zeroes", "data"]);
 }

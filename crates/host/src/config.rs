@@ -6,7 +6,7 @@ use std::time::Duration;
 use wakedisk_api::{Certificate, Limits, Transport};
 use wakedisk_backup::BackupConfig;
 use wakedisk_cache::Cache;
-use wakedisk_engine::{EngineConfig, LogStoreConnector};
+use wakedisk_engine::{EngineConfig, KeyStoreAccess, LogStoreConnector};
 use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::{Backend, Environment};
 
@@ -34,6 +34,7 @@ pub struct DaemonDependencies {
     pub backend: Arc<dyn Backend>,
     pub log_store_connector: Option<LogStoreConnector>,
     pub log_server_connector: Option<LogServerConnector>,
+    pub key_store: Option<KeyStoreAccess>,
     pub cache: Arc<Cache>,
     pub environment: Arc<dyn Environment>,
     pub sockets: Arc<dyn Sockets>,

@@ -39,6 +39,9 @@ pub async fn load_credentials(settings: &Settings, is_replacement: bool) -> anyh
 
 /// Fails if an upgrade with `args` and this process's environment would be refused. Returns the accepted tokens.
 pub async fn check_config(args: &HostArgs) -> anyhow::Result<TokenTable> {
-    let (credentials, validity_error) = check_settings(&args.load_settings()?).await?;
+    let settings = args.load_settings()?;
+    let (credentials, validity_error) = check_settings(&settings).await?;
+    let options = settings.get_store_options();
+    settings.encryption.load_key_store(&S3Backend::new(&settings.store, &options)?, &settings.store, options).await?;
     validity_error.map_or(Ok(credentials.tokens.get_table()), Err)
 }

@@ -54,6 +54,8 @@ pub struct Daemon {
     pub maintenance_permits: Arc<Semaphore>,
     /// Why the token file or the TLS files are not in use.
     pub credential_error: Mutex<Option<String>>,
+    /// The same for the master keys.
+    pub master_key_error: Mutex<Option<String>>,
 }
 
 impl Daemon {
@@ -67,6 +69,7 @@ impl Daemon {
             backend,
             log_store_connector,
             log_server_connector,
+            key_store,
             cache,
             environment,
             sockets,
@@ -74,6 +77,7 @@ impl Daemon {
         } = dependencies;
         let peers = Arc::new(PeerClients::new(&config, token, transport)?);
         let dependencies = Dependencies {
+            key_store,
             backend,
             log_store_connector,
             log_server_connector,
@@ -103,6 +107,7 @@ impl Daemon {
             transfers: Arc::default(),
             maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
             credential_error: Mutex::default(),
+            master_key_error: Mutex::default(),
         });
         if let Some(backup) = daemon.backup.clone() {
             let peers = daemon.clone();
@@ -132,6 +137,8 @@ impl Daemon {
             error: error
                 .or_else(|| self.engine.get_cache_error())
                 .or_else(|| self.engine.get_deletion_error())
+                .or_else(|| self.engine.tenants.keys.get_key_error())
+                .or_else(|| self.master_key_error.lock().clone())
                 .or_else(|| self.credential_error.lock().clone()),
         }
     }

@@ -1,6 +1,7 @@
 //! The exports of one host, and the operations that open and close them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -340,6 +341,7 @@ impl Exports {
             biased;
             reason = export.disk().wait_until_closed() => reason,
             never = export.device.report_missing_flushes() => match never {},
+            never = self.sleep_when_revoked(&export) => match never {},
         };
         self.remove_export(&export);
         if export.mark_lost() {
@@ -349,6 +351,16 @@ impl Exports {
             }
             export.close_after_loss().await;
         }
+    }
+
+    /// Sleeps the disk with every completed write once its tenant is disabled, which lets this host drop the keys.
+    async fn sleep_when_revoked(self: &Arc<Self>, export: &Export) -> Infallible {
+        let (disk, cause) = (export.disk(), export.disk().keys().wait_until_revoked().await);
+        tracing::warn!(disk = %disk.name(), cause, "putting the disk to sleep");
+        if let Err(error) = Box::pin(self.sleep_disk(disk.name(), Some(disk.attachment_id()), true, None)).await {
+            tracing::warn!(disk = %disk.name(), error = %error.into_api_error(), "cannot put the disk to sleep");
+        }
+        std::future::pending().await
     }
 
     pub fn remove_export(&self, export: &Arc<Export>) {

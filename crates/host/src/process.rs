@@ -34,7 +34,7 @@ use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 use crate::socket_directory::{SocketDirectory, refuse_block_devices};
 use crate::unix_sockets::UnixSockets;
-use crate::{restart, routes};
+use crate::{master_keys, restart, routes};
 
 /// Thousands of wakes can arrive at once. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -63,7 +63,7 @@ pub async fn run(args: HostArgs) -> anyhow::Result<()> {
 
 async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     let mut signals = TerminationSignals::register_for_daemon()?;
-    let hangup = signal(SignalKind::hangup())?;
+    let (hangup, key_hangup) = (signal(SignalKind::hangup())?, signal(SignalKind::hangup())?);
     let settings = args.load_settings()?;
     refuse_block_devices(&settings.socket_dir)?;
     let credentials = load_credentials(&settings, args.is_replacement()).await?;
@@ -99,6 +99,9 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
         name = signals.receive() => bail!("interrupted by {name} during start-up"),
     };
     tokio::spawn(credentials.reload_on_change(Some(daemon.clone()), settings.api.clone(), hangup));
+    if settings.encryption.has_key_store() {
+        tokio::spawn(master_keys::reload_on_change(daemon.clone(), settings.encryption.clone(), key_hangup));
+    }
     let (sockets, control_listener) =
         (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
     let cache = shared.cache.clone();
@@ -274,6 +277,7 @@ async fn start_daemon(
     if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
     }
+    let key_store = settings.encryption.load_key_store(&backend, &settings.store, store_options.clone()).await?;
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_server_connector = create_server_connector(credentials.clone());
     let engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
@@ -311,6 +315,7 @@ async fn start_daemon(
     };
     let environment = Arc::new(SystemEnvironment::new());
     let dependencies = DaemonDependencies {
+        key_store,
         backend,
         log_store_connector,
         log_server_connector: Some(log_server_connector),

@@ -4,6 +4,7 @@
 
 mod api;
 mod backup;
+mod encryption;
 mod engine;
 mod gc;
 mod limits;
@@ -21,6 +22,7 @@ use wakedisk_store::S3Options;
 
 pub use self::api::ApiSettings;
 use self::backup::BackupSettings;
+pub use self::encryption::{EncryptionSettings, parse_master_keys};
 use self::engine::EngineSettings;
 use self::limits::LimitSettings;
 use crate::log_servers::{LogServerSettings, compute_bucket_id};
@@ -78,6 +80,8 @@ pub struct Settings {
     pub log_stores: LogStoreSettings,
     #[command(flatten)]
     pub backup: BackupSettings,
+    #[command(flatten)]
+    pub encryption: EncryptionSettings,
     #[command(flatten)]
     pub engine: EngineSettings,
 }
@@ -142,6 +146,8 @@ impl Settings {
             log_servers: self.log_servers.get_urls(connector)?,
             log_stores: self.log_stores.get_addresses()?,
             zone: self.zone.clone(),
+            is_encryption_required: self.encryption.require_encryption,
+            tenant_destroy_delay: self.encryption.tenant_destroy_delay,
             bucket_id: compute_bucket_id(&self.describe_store()),
             ..self.engine.to_config(host_name, api_url)
         };

@@ -349,3 +349,24 @@ fn maps_each_rule_of_head_index_to_an_engine_test() {
         ListLiveBeforeDeleted: "rules::head_index::fsck_finds_a_disk_that_is_created_and_deleted_meanwhile_without_reading_tombstones",
     }
 }
+
+#[test]
+fn maps_each_rule_of_encryption_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        missing_key;
+        HoldDiskWithoutKey: "tenants::missing_keys::takeover_holds_only_the_disk_without_a_key_and_loses_nothing",
+        ReportMissingKey: "tenants::missing_keys::record_that_lacks_the_newest_key_justifies_no_discard",
+        DiscardOnlyWithKey: "tenants::missing_keys::takeover_holds_only_the_disk_without_a_key_and_loses_nothing",
+        RecoverWithHeldKeys: "tenants::missing_keys::holder_recovers_its_own_log_without_the_key_store",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_key_store_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        key_store;
+        PublishKeyBeforeUse: "tenants::commands::host_with_a_fresh_copy_of_the_record_can_export_all_data_after_a_rotation",
+        CreateOnlyWithoutMarker: "tenants::commands::lost_record_is_neither_created_again_nor_skipped_by_a_rewrap",
+        RewrapAfterWrite: "tenants::commands::creation_that_a_rewrap_overtakes_ends_with_the_new_master_key",
+    }
+}

@@ -20,6 +20,7 @@ use crate::lifecycle::verify_snapshot;
 use crate::oracle::Operation;
 use crate::request_trace::RequestTrace;
 use crate::sockets::OpenEdit;
+use crate::tenants::is_key_error_expected;
 use crate::world::{DiskRecord, World};
 
 /// A request about one disk.
@@ -153,7 +154,8 @@ pub async fn serve_request(
     world.recorder.record_event(event, (method, url.as_str(), error.as_ref().map(|error| &error.message)));
     let is_expected = match error.as_ref().map(|error| error.kind) {
         None => !is_late || method == "GET",
-        Some(ErrorKind::Store) => false,
+        // Unlike those to the main bucket, requests to the key store time out.
+        Some(ErrorKind::Store) => url.path().starts_with("/v1/tenants/"),
         Some(ErrorKind::Unauthorized | ErrorKind::UnknownRoute | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
         // The log of a share is deleted once any host has recovered it.
         Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",
@@ -248,7 +250,7 @@ fn check_result(
                 ErrorKind::NotFound => !must_exist,
                 ErrorKind::HostUnavailable => is_placed || host.may_refuse_wakes.load(Relaxed),
                 ErrorKind::HostUnreachable => is_placed || error.message.contains("has been replaced"),
-                _ => false,
+                _ => is_key_error_expected(world, record, error),
             };
             ensure!(is_expected, "{mode:?} wake failed: {error:?}");
             // If this wake ended an attachment, the wake or deletion that defeated it would have done so too.
@@ -311,6 +313,7 @@ async fn observe_drain<T: Send + 'static>(
         Some(error) if error.kind == ErrorKind::UnflushedWrites && may_have_lost_writes(error) => {
             world.recorder.add_count("drain.unflushed_writes", 1);
         }
+        Some(error) if world.get_disks().iter().any(|record| is_key_error_expected(world, record, error)) => {}
         Some(error) => world.recorder.record_failure(format!("the drain of {} failed: {error:?}", host.name)),
     }
     Some(result)

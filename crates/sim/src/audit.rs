@@ -12,6 +12,7 @@ use crate::guest::read_stamps;
 use crate::layout::Image;
 use crate::oracle::Time;
 use crate::store_observer::KeyKind;
+use crate::tenants::{Tenants, run_without_key};
 use crate::world::{DiskRecord, World};
 use crate::{MemoryStore, Process, Random};
 
@@ -36,11 +37,32 @@ where
     I: FnOnce(Arc<Engine>) -> F + Send + 'static,
     F: Future<Output = T> + Send,
 {
+    inspect_stores(world, store, world.tenants.as_ref().map(Tenants::copy_intact_store), server_damage, inspect)
+}
+
+/// Like [`inspect_store`], with the caller's copy of the key store.
+fn inspect_stores<T, I, F>(
+    world: &World,
+    store: MemoryStore,
+    key_store: Option<MemoryStore>,
+    server_damage: CopyDamage,
+    inspect: I,
+) -> impl Future<Output = T> + Send + use<T, I, F>
+where
+    T: Send + 'static,
+    I: FnOnce(Arc<Engine>) -> F + Send + 'static,
+    F: Future<Output = T> + Send,
+{
     let process = tracing::info_span!(parent: None, "auditor").in_scope(|| Process::new(world.random.draw_u64()));
     let connection = store.connect(world.random.draw_u64());
     connection.set_latency(1..4);
     let zone_connections = connect_damaged_copy(world, &store);
     let dependencies = Dependencies {
+        key_store: world
+            .tenants
+            .as_ref()
+            .zip(key_store)
+            .map(|(tenants, store)| tenants.create_access(store.connect(0))),
         log_store_connector: Some(zone_connections.create_connector()),
         log_server_connector: connect_server_copy(world, &process, server_damage).map(|copy| copy.create_connector()),
         backend: connection,
@@ -114,7 +136,14 @@ pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
     let (task_world, record) = (world.clone(), record.clone());
     let may_wait = world.log_servers.is_some() && world.random.draw_bool(0.3);
     let server_damage = if may_wait { CopyDamage::Excessive } else { CopyDamage::Survivable };
-    world.tasks.spawn(inspect_store(world, store, server_damage, async move |engine| {
+    let key_store = world.tenants.as_ref().map(Tenants::copy_intact_store);
+    let faulty_key_store = key_store.clone().filter(|_| !is_damaged && !may_wait && world.random.draw_bool(0.5));
+    world.tasks.spawn(inspect_stores(world, store, key_store, server_damage, async move |engine| {
+        if let Some(key_store) = faulty_key_store
+            && let Err(error) = run_without_key(&task_world, &engine, &key_store, &record).await
+        {
+            return task_world.report_failure(&record, format!("audit of time {now} without the key: {error}"));
+        }
         let error = tokio::select! {
             biased;
             result = audit_disk(&task_world, &engine, &record, now) => result.err(),

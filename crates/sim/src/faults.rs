@@ -125,6 +125,10 @@ async fn disrupt_requests(world: &World, host: &Host, filter: Filter, duration: 
     disrupt_network(world, &host.network, &host.name, filter, duration).await;
 }
 
+pub async fn disrupt_all_requests(world: &World, network: &Network, name: &str, duration: Duration) {
+    disrupt_network(world, network, name, Filter::default(), duration).await;
+}
+
 /// Makes the requests that match `filter` fail in one way for `duration`.
 async fn disrupt_network(world: &World, network: &Network, name: &str, filter: Filter, duration: Duration) {
     let healed = CancellationToken::new();
@@ -154,7 +158,7 @@ async fn pause_host(world: &World, host: &Host) {
 }
 
 /// Both sides of the lease duration and of the failure detector's timeout are common.
-fn draw_fault_duration(random: &Random) -> Duration {
+pub fn draw_fault_duration(random: &Random) -> Duration {
     random.draw_duration(random.choose(&[20..2000, 2000..8000, 8000..MAX_DELAY_MILLISECONDS]))
 }
 

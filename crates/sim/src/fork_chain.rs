@@ -49,6 +49,7 @@ impl EngineHost {
         let (connection, process) = (store.connect(random.draw_u64()), Process::new(random.draw_u64()));
         connection.set_latency(1..4);
         let dependencies = Dependencies {
+            key_store: None,
             log_store_connector: None,
             log_server_connector: None,
             backend: connection.clone(),

@@ -34,6 +34,7 @@ pub struct Host {
     pub name: String,
     pub process: Process,
     pub connection: Arc<Connection>,
+    key_connection: Option<Arc<Connection>>,
     zone_connections: ZoneConnections,
     server_connections: Option<LogServerConnections>,
     pub network: Arc<Network>,
@@ -71,6 +72,11 @@ impl Host {
             }
             tracing::debug!(config = ?config.engine, "host starts");
             let dependencies = DaemonDependencies {
+                key_store: world
+                    .tenants
+                    .as_ref()
+                    .zip(host.key_connection.clone())
+                    .map(|(tenants, connection)| tenants.create_access(connection)),
                 log_store_connector: Some(host.zone_connections.create_connector()),
                 log_server_connector: host.server_connections.as_ref().map(LogServerConnections::create_connector),
                 backend: host.connection.clone(),
@@ -115,6 +121,12 @@ impl Host {
                 connection,
             );
         }
+        let key_connection = world.tenants.as_ref().map(|tenants| {
+            let connection = tenants.key_store.connect(random.draw_u64());
+            connection.set_latency(world.scenario.latency_milliseconds.clone());
+            Network::attach_all(vec![tenants.network.clone(), network.clone()], &connection);
+            connection
+        });
         let predecessor = world.hosts.lock().iter().find(|host| host.name == name).cloned();
         let resume_records = predecessor.map(|host| host.sockets.resume_records.clone()).unwrap_or_default();
         let transport = Arc::new(MemoryTransport { world: Arc::downgrade(world), sender: None });
@@ -126,6 +138,7 @@ impl Host {
             sweeps_streams: false.into(),
             network,
             log_store_network,
+            key_connection,
             zone_connections,
             sockets: Arc::new(MemorySockets::new(Arc::downgrade(world), process.clone(), resume_records)),
             process,
@@ -153,6 +166,7 @@ impl Host {
             .0
             .iter()
             .chain([&self.connection])
+            .chain(&self.key_connection)
             .for_each(|connection| connection.set_fault_rates(rates));
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::ensure;
 use az::StrictAs;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, ErrorKind};
+use wakedisk_api::{ApiError, Client, CreateRequest, ErrorKind, ForkRequest};
 use wakedisk_engine::{
     Engine, EngineError, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName, WakeMode,
 };
@@ -19,6 +19,7 @@ use crate::host::Host;
 use crate::layout::{CELLS_PER_BLOCK, Image, decode_cells, encode_cells, make_stamp};
 use crate::oracle::{Edit, Operation};
 use crate::request_trace::SETTLING_TIME;
+use crate::tenants::choose_tenant;
 use crate::world::{DiskRecord, World};
 
 /// A snapshot that was created, with its verified content. Snapshot names are not reused.
@@ -78,8 +79,13 @@ async fn send_request<T, F: Future<Output = Result<T, ApiError>>>(
     result
 }
 
+pub fn generate_create_request(world: &World) -> CreateRequest {
+    CreateRequest { size: world.layout.get_initial_size(), labels: Default::default(), tenant: choose_tenant(world) }
+}
+
 pub async fn create_disk(world: &World, host: &Host, record: &DiskRecord) {
-    let create = async |client: Client| client.create_disk(record.name.as_str(), world.layout.get_initial_size()).await;
+    let request = generate_create_request(world);
+    let create = async |client: Client| client.create_disk_with(record.name.as_str(), &request).await;
     _ = send_request(world, host, "lifecycle.create", create).await;
 }
 
@@ -177,7 +183,9 @@ pub async fn create_fork(
     snapshot: &SnapshotRecord,
 ) -> anyhow::Result<()> {
     let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
-    let fork = async |client: Client| client.create_fork(record.name.as_str(), disk_name, name).await;
+    let tenant = choose_tenant(world).filter(|_| world.random.draw_bool(0.5));
+    let request = ForkRequest { tenant, ..ForkRequest::new(record.name.as_str()) };
+    let fork = async |client: Client| client.fork_disk(disk_name, Some(name), &request).await;
     snapshot.check_found(&send_request(world, host, "lifecycle.fork", fork).await)
 }
 
@@ -189,8 +197,9 @@ pub async fn import_disk(world: &World, host: &Host, record: &Arc<DiskRecord>) {
         cells.clone().for_each(|cell| image[cell] = make_stamp(write_id, cell));
         extents.push((layout.get_byte_range(cells.clone()).start, encode_cells(cells, |cell| image[cell])));
     }
+    let tenant = choose_tenant(world).map(|name| name.parse().expect("the name is valid"));
     let import = async move |engine: Arc<Engine>| {
-        let import = engine.begin_import(&name, size).await?;
+        let import = engine.begin_tenant_import(&name, size, tenant.as_ref()).await?;
         for extent in extents {
             import.write_extents(&[extent]).await?;
         }

@@ -24,6 +24,12 @@ const LARGE_RECORD_SEED_INTERVAL: u64 = 50;
 const ZONAL_SEED_INTERVAL: u64 = 3;
 /// The seeds from this one on have log servers instead of log stores.
 pub const FIRST_LOG_SERVER_SEED: u64 = 1_000_000_000_000;
+/// The seeds from this one on have tenants, and any kind of log.
+pub const FIRST_TENANT_SEED: u64 = 2_000_000_000_000;
+
+pub fn has_log_servers(seed: u64) -> bool {
+    if seed < FIRST_TENANT_SEED { seed >= FIRST_LOG_SERVER_SEED } else { seed % 7 < 2 }
+}
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -78,7 +84,7 @@ impl Scenario {
         }
         Self {
             has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),
-            erasable_zone: (seed < FIRST_LOG_SERVER_SEED && (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL))
+            erasable_zone: (!has_log_servers(seed) && (seed + 1).is_multiple_of(ZONAL_SEED_INTERVAL))
                 .then(|| random.draw(0..LOG_STORE_COUNT)),
             zone_loss: ZoneLoss::CYCLE
                 [(seed / ZONAL_SEED_INTERVAL % ZoneLoss::CYCLE.len() as u64).strict_as::<usize>()],

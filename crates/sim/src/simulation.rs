@@ -11,7 +11,7 @@ use wakedisk_format::keys;
 use crate::host::Host;
 use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, faults, final_check, fork_chain, operations, restore};
+use crate::{FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, operations, restore, tenants};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -42,12 +42,16 @@ async fn run_phases(world: &Arc<World>) {
     let hosts = join_all((0..scenario.host_count).map(start_host)).await;
     let start_disk = async |_| {
         let (host, record) = (world.random.choose(&hosts[..2]), world.add_disk());
-        while host.client.create_disk(record.name.as_str(), world.layout.get_initial_size()).await.is_err() {}
+        let request = lifecycle::generate_create_request(world);
+        while host.client.create_disk_with(record.name.as_str(), &request).await.is_err() {}
         while send_wake(world, &host, &record, WakeRequest::default()).await.is_err() {}
     };
     require_progress(world, "the first wakes", join_all((0..scenario.disk_count).map(start_disk))).await;
     world.first_wakes_finished.cancel();
 
+    if world.tenants.is_some() {
+        world.tasks.spawn(tenants::inject_key_faults(world.clone()));
+    }
     let operators = spawn_periodically(world, scenario.operation_interval_milliseconds, operations::run_operation);
     let faults = spawn_periodically(world, scenario.fault_interval_milliseconds, faults::inject_fault);
     let (zone_faults, server_faults) = (faults::inject_zone_faults(world), faults::inject_server_faults(world));

@@ -70,6 +70,9 @@ pub fn observe_store(world: &Arc<World>) {
 fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Bytes>) -> anyhow::Result<()> {
     let recorder = &world.recorder;
     let record = |name| recorder.record_event(name, (key, new.map(Bytes::len)));
+    if let (Some(tenants), Some(disk_key), Some(new)) = (&world.tenants, keys::parse_head_key(key), new) {
+        tenants.record_head(&disk_key.name, &Head::decode(key, new)?);
+    }
     match (KeyKind::from_key(key), old, new) {
         (_, None, None) => {}
         (KeyKind::Head | KeyKind::Descriptor, _, None) => anyhow::bail!("a swapped key was deleted"),

@@ -18,7 +18,8 @@ use crate::layout::Layout;
 use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
 use crate::recorder::Recorder;
-use crate::scenario::{FIRST_LOG_SERVER_SEED, Scenario};
+use crate::scenario::{FIRST_TENANT_SEED, Scenario, has_log_servers};
+use crate::tenants::Tenants;
 use crate::{MemoryStore, Random, Zones, store_observer};
 
 /// What the simulator knows about one disk name.
@@ -49,6 +50,7 @@ pub struct World {
     /// The faults of each zone, which affect all hosts.
     pub zone_networks: [Arc<Network>; LOG_STORE_COUNT],
     pub log_servers: Option<ServerFleet>,
+    pub tenants: Option<Tenants>,
     pub recorder: Recorder,
     /// Every process that was ever started, oldest first.
     pub hosts: Mutex<Vec<Arc<Host>>>,
@@ -67,13 +69,14 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
-        let scenario = Scenario::generate(seed, &random);
+        let (scenario, store) = (Scenario::generate(seed, &random), MemoryStore::new());
         let world = Arc::new(Self {
             layout: Layout::generate(&random, scenario.has_large_records),
-            log_servers: (seed >= FIRST_LOG_SERVER_SEED).then(|| ServerFleet::generate(&random)),
+            log_servers: has_log_servers(seed).then(|| ServerFleet::generate(&random)),
+            tenants: (seed >= FIRST_TENANT_SEED).then(|| Tenants::generate(&random, &store)),
             scenario,
             random,
-            store: MemoryStore::new(),
+            store,
             zones: Zones::default(),
             zone_networks: Default::default(),
             recorder: Recorder::new(),

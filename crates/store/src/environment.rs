@@ -29,9 +29,10 @@ pub trait Environment: Send + Sync + 'static {
     /// Monotonic time that keeps running while the process or machine is suspended. Leases use this clock.
     fn get_boot_time(&self) -> Duration;
 
-    /// Wall-clock time since the Unix epoch. It is only ever displayed.
+    /// Wall-clock time since the Unix epoch. No protocol relies on it.
     fn get_unix_time(&self) -> Duration;
 
+    /// Keys and salts come from it, so outside tests it is cryptographically secure.
     fn generate_random(&self) -> u64;
 
     fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);

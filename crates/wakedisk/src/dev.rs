@@ -66,6 +66,7 @@ pub async fn run(args: DevArgs) -> Result<()> {
         log_servers: LogServerConfig { count: args.log_servers, ..LogServerConfig::default() },
         store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
         directory: args.dir,
+        has_key_store: true,
         ..ClusterConfig::new(std::env::current_exe()?)
     };
     let cluster = run_until_interrupted(Cluster::start(config.clone())).await??;
@@ -121,7 +122,8 @@ fn describe_clusters(cluster: &Cluster, target: Option<&Cluster>, dev_file_path:
     text += &format!(
         "\nLogs, caches and sockets: {}\nAPI URLs and token:       {}\n\n\
          The cluster is ready. Ctrl-C stops it. In another terminal:\n  \
-         wakedisk create my-disk --size 100G\n  wakedisk wake my-disk\n",
+         wakedisk create my-disk --size 100G\n  wakedisk wake my-disk\n\
+         For an encrypted disk:\n  wakedisk tenant create acme\n  wakedisk create acme.disk --size 100G --tenant acme\n",
         cluster.directory().display(),
         dev_file_path.display()
     );

@@ -66,6 +66,9 @@ enum Command {
     /// Back up another cluster into this one, and restore its disks here
     #[command(subcommand)]
     Backup(commands::backup::BackupCommand),
+    /// Create tenants, whose disks are encrypted, and rotate, disable or destroy their keys
+    #[command(subcommand)]
+    Tenant(commands::tenants::TenantCommand),
     /// Collect garbage and compact sleeping disks now
     Gc(ClientCommand<maintenance::GcArgs>),
     /// Show the bytes that a disk and each of its snapshots alone keep stored, and those that they share
@@ -131,6 +134,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Import(command) => command.run().await,
         Command::Export(command) => command.run().await,
         Command::Backup(command) => command.run().await,
+        Command::Tenant(command) => command.run().await,
         Command::Gc(command) => command.run().await,
         Command::Usage(command) => command.run().await,
         Command::Fsck(command) => command.run().await,

@@ -62,7 +62,7 @@ fn measure_options(name: &str, records: &[Record]) {
         std::mem::take(encoder.get_mut()).len() + Record::default().encode(id, Codec::None).len()
     });
     measure_option("similar blocks", records, RecordWindow::default, |window, id, record| {
-        record.encode_with_dictionary(id, Codec::Zstd, &window.add_record(id, record)).len()
+        record.encode_with_dictionary(id, Codec::Zstd, &window.add_record(id, record), None).len()
     });
 }
 

@@ -15,6 +15,7 @@ use super::{Job, SourceState, describe_change};
 use crate::copy::Copier;
 use crate::error::{BackupError, Result, allow_absent, allow_not_found};
 use crate::record::{Base, Location, PartialContent, Replica, format_replica_name, get_content_key};
+use crate::tenants::ensure_tenant;
 
 /// The state of a replica from which a transfer starts.
 struct Start {
@@ -89,7 +90,7 @@ impl Job<'_> {
             }
         }
         let parent = self.find_parent_base(state, snapshot.size).await?;
-        let info = self.ensure_replica(snapshot.size, parent.as_ref().map(|(_, location)| location)).await?;
+        let info = self.ensure_replica(state, snapshot.size, parent.as_ref().map(|(_, location)| location)).await?;
         let version = info.content_version.map(|version| version.to_string());
         let base = match parent.filter(|(_, location)| version.as_ref() == Some(&location.version)) {
             Some((base, _)) => base,
@@ -122,7 +123,7 @@ impl Job<'_> {
     }
 
     /// Returns a replica of at most `size` bytes. A new one is a fork of `parent` if that is given and intact.
-    async fn ensure_replica(&mut self, size: u64, parent: Option<&Location>) -> Result<DiskInfo> {
+    async fn ensure_replica(&mut self, state: &SourceState, size: u64, parent: Option<&Location>) -> Result<DiskInfo> {
         let (engine, record) = (&self.worker.engine, &self.record.value);
         let mut name = None;
         if let Some(current) = record.get_current_replica() {
@@ -132,6 +133,9 @@ impl Job<'_> {
                 _ => {}
             }
         }
+        let tenant =
+            state.disk.tenant.as_deref().map(|name| Box::pin(ensure_tenant(&engine.tenants, &self.source, name)));
+        let tenant = OptionFuture::from(tenant).await.transpose()?;
         let name = match name {
             Some(name) => name,
             None => self.add_replica().await?,
@@ -140,15 +144,18 @@ impl Job<'_> {
         if let Some(Location { replica, snapshot, .. }) = parent {
             match Box::pin(engine.fork_disk(ForkSpecification {
                 labels: labels.clone(),
+                tenant: tenant.clone(),
                 ..ForkSpecification::new(&name, replica, Some(snapshot))
             }))
             .await
             {
                 Err(EngineError::NotFound(_) | EngineError::Damaged(_)) => {}
+                // The parent's tenant was created on the target by hand, and is not shared.
+                Err(EngineError::Conflict(_)) if tenant.is_some() => {}
                 result => return Ok(result?.disk),
             }
         }
-        Ok(engine.create_disk_with(&name, DiskSpecification { size, labels, tenant: None }).await?.disk)
+        Ok(engine.create_disk_with(&name, DiskSpecification { size, labels, tenant }).await?.disk)
     }
 
     async fn add_replica(&mut self) -> Result<DiskName> {

@@ -14,6 +14,7 @@ use wakedisk_api::{ApiError, Attachment, ErrorKind, Protocol, WakeRequest};
 use wakedisk_block::BlockError;
 
 use super::device::Device;
+use super::key_faults::{VOLATILE_TENANT, get_tenant, is_key_error_expected};
 use super::machine::SupervisedHost;
 use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream, Request};
 use super::rollout::Rollout;
@@ -23,6 +24,7 @@ const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FORCE_PROBABILITY: f64 = 0.05;
 /// No guest forces a wake in every third period, so that peers recover failed hosts by themselves.
 const FORCE_PERIOD: Duration = Duration::from_secs(30);
+const ROTATION_PROBABILITY: f64 = 0.05;
 const SNAPSHOT_PROBABILITY: f64 = 0.06;
 /// How long a guest tries to reconnect to a host that was killed, which must refuse it.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
@@ -55,6 +57,9 @@ pub struct GuestArgs {
     /// Passed to the hosts. A guest's request may fail once it has waited this long
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "operators")]
     pub request_deadline: Option<Duration>,
+    /// The guests rotate their tenants' keys.
+    #[arg(skip)]
+    pub has_tenants: bool,
 }
 
 /// The time from a wake to the loss or sleep of the disk. It can span several connections.
@@ -74,11 +79,12 @@ pub struct Guests {
 }
 
 /// The previous release has errors of its own for the objects and requests of this one.
-fn describe_failure(error: &ApiError, is_previous_release: bool) -> CallOutcome {
+fn describe_failure(disk: u32, error: &ApiError, is_previous_release: bool) -> CallOutcome {
     use ErrorKind::{
         Conflict, Fenced, HeldElsewhere, HostUnavailable, HostUnreachable, Store, Timeout, UnflushedWrites,
     };
     let is_expected = is_previous_release
+        || is_key_error_expected(disk, error)
         || matches!(
             error.kind,
             Conflict | Fenced | HeldElsewhere | HostUnavailable | HostUnreachable | Store | Timeout | UnflushedWrites
@@ -130,8 +136,11 @@ impl Guests {
             Err(error) if error.kind == ErrorKind::UnflushedWrites => {
                 CallOutcome::Failed { message: format!("{:?}: {error}", error.kind), is_expected: false }
             }
-            Err(error) => describe_failure(error, is_previous_release),
+            Err(error) => describe_failure(disk, error, is_previous_release),
         };
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::KeyUnavailable) {
+            self.stream.add_count("wake_without_key");
+        }
         self.append(disk, DiskEntry::CallEnd { id, outcome });
         let attachment = result?;
         let epoch = *self.session_epochs.lock().entry(attachment.uri.clone()).or_insert(attachment.epoch);
@@ -147,7 +156,7 @@ impl Guests {
             Ok(_) => CallOutcome::Succeeded {
                 is_host_unchanged: !is_previous_release && !self.host.has_stopped_since(incarnation),
             },
-            Err(error) => describe_failure(&error, is_previous_release),
+            Err(error) => describe_failure(disk, &error, is_previous_release),
         };
         self.append(disk, DiskEntry::CallEnd { id, outcome });
     }
@@ -233,6 +242,13 @@ impl Guests {
         connection.run_workload(end, self.args.bulk_percent, stop).await?;
         if random_bool(SNAPSHOT_PROBABILITY) {
             self.take_snapshot(connection).await?;
+        }
+        if let Some(tenant) =
+            get_tenant(connection.disk).filter(|name| self.args.has_tenants && *name != VOLATILE_TENANT)
+            && random_bool(ROTATION_PROBABILITY)
+            && self.host.get_client().rotate_tenant_key(tenant).await.is_ok()
+        {
+            self.stream.add_count("key_rotation");
         }
         // The sleep must make this write durable.
         connection.write_without_flush().await

@@ -6,6 +6,7 @@ mod device;
 mod fencing;
 mod guests;
 mod host_faults;
+mod key_faults;
 mod link;
 mod machine;
 mod operator;
@@ -26,18 +27,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{FsckRequest, Protocol, TOKEN_VARIABLE, read_token_variable};
+use wakedisk_api::{CreateRequest, FsckRequest, Protocol, TOKEN_VARIABLE, read_token_variable};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreAccess, StoreConfig};
 use wakedisk_dev_store::{ControlClient, DEFAULT_BUCKET, SECRET_ACCESS_KEY, Settings};
 
 use self::guests::{GuestArgs, Guests, format_disk_name};
 use self::host_faults::KillNotices;
+use self::key_faults::KeyFaults;
 use self::machine::{LoadArgs, Machine, SupervisedHost};
 use self::record::{RecordStream, Recorder};
 use self::rollout::Rollout;
@@ -94,6 +96,9 @@ struct CommonArgs {
     #[arg(long = "log-server", value_name = "URL", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["log_stores", "previous_binary"])]
     log_server_urls: Vec<String>,
+    /// Give most disks tenants, one of which loses and regains its key. A running dev-store needs the bucket wakedisk-keys
+    #[arg(long, conflicts_with = "previous_binary")]
+    tenants: bool,
     /// Extra argument for every host, such as --host-arg=--cache-size=1G; repeatable
     #[arg(long = "host-arg", value_name = "ARG", allow_hyphen_values = true)]
     host_args: Vec<String>,
@@ -208,6 +213,7 @@ impl Campaign {
             token: self.token.clone(),
             log_store_count: self.args.log_stores,
             log_servers: LogServerConfig { external_urls: self.args.log_server_urls.clone(), ..defaults.log_servers },
+            has_key_store: self.args.tenants,
             host_args: workload::complete_host_args(&self.args.host_args),
             // Earlier releases refuse the flag.
             host_variables: vec![("WAKEDISK_ALLOW_CLEARTEXT_TOKENS".to_owned(), "true".to_owned())],
@@ -242,7 +248,10 @@ impl Campaign {
             advertise_url: format!("http://{address_name}:{}", listener.local_addr()?.port()),
             listener,
             disk_count: self.args.disks,
-            load: load.clone(),
+            load: LoadArgs {
+                guest: GuestArgs { has_tenants: self.args.tenants, ..load.guest.clone() },
+                ..load.clone()
+            },
             rollout,
             seed: FxBuildHasher.hash_one((self.args.seed, name)),
             kill_notices: self.kill_notices.clone(),
@@ -255,8 +264,14 @@ impl Campaign {
         let host_binary = self.args.previous_binary.clone().unwrap_or(config.host_binary);
         let cluster = Cluster::start(ClusterConfig { host_binary, ..config }).await?;
         let host = cluster.get_host(0);
-        let create_disk =
-            async |disk| Ok(host.client().create_disk(&format_disk_name(disk), workload::DISK_SIZE).await?);
+        for name in key_faults::TENANTS.into_iter().filter(|_| self.args.tenants) {
+            host.client().create_tenant(name, false).await?;
+        }
+        let create_disk = async |disk| {
+            let tenant = key_faults::get_tenant(disk).filter(|_| self.args.tenants).map(str::to_owned);
+            let request = CreateRequest { size: workload::DISK_SIZE, labels: Default::default(), tenant };
+            Ok(host.client().create_disk_with(&format_disk_name(disk), &request).await?)
+        };
         collect_concurrently((0..self.args.disks).map(create_disk)).await?;
         cluster.shut_down().await
     }
@@ -264,8 +279,13 @@ impl Campaign {
     /// Reads every disk on a new host with an empty cache, and runs fsck.
     async fn read_back_disks(&self, stream: Arc<RecordStream>) -> Result<()> {
         let host = SupervisedHost::start(self.build_cluster_config("reader")?, &[], false).await?;
-        let args =
-            GuestArgs { bulk_percent: 0, protocols: vec![Protocol::Nbd], write_through: false, request_deadline: None };
+        let args = GuestArgs {
+            bulk_percent: 0,
+            protocols: vec![Protocol::Nbd],
+            write_through: false,
+            request_deadline: None,
+            has_tenants: false,
+        };
         let guests = Guests::new(host.clone(), stream.clone(), args);
         let disks = stream::iter(0..self.args.disks);
         disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
@@ -282,7 +302,7 @@ impl Campaign {
         stream: &RecordStream,
         machine_names: &[String],
         schedule: ScheduleArgs,
-        server_faults: Option<&ServerFaults<'_>>,
+        (server_faults, key_faults): (Option<&ServerFaults<'_>>, Option<&KeyFaults>),
         stop: &CancellationToken,
     ) -> Result<()> {
         let control = ControlClient::new(&self.store_endpoint);
@@ -309,8 +329,15 @@ impl Campaign {
             let original = (self.build_cluster_config("stray")?, self.build_store_access("stray"));
             stray_host::run_stray_hosts(original, stream, machine_names, self.args.disks, interval, stop).await
         };
-        tokio::try_join!(store_faults, zone_faults, overloads, stray_hosts)?;
-        control.clear_faults().await
+        let key_losses = async {
+            let Some(faults) = key_faults else { return Ok(()) };
+            stop.run_until_cancelled(faults.inject_faults(stream, interval, seed)).await;
+            Ok(())
+        };
+        tokio::try_join!(store_faults, zone_faults, overloads, stray_hosts, key_losses)?;
+        control.clear_faults().await?;
+        OptionFuture::from(key_faults.map(KeyFaults::end_faults)).await;
+        Ok(())
     }
 
     /// Records `run_machines` and any remote machines under store faults, reads everything back and checks the record.
@@ -326,9 +353,12 @@ impl Campaign {
         let address = listener.local_addr()?.to_string();
         let recorder = Recorder::create(listener, &path)?;
         self.create_disks().await?;
+        let connect = || KeyFaults::connect(self.build_store_access("key-faults"));
+        let key_faults = OptionFuture::from(self.args.tenants.then(connect)).await.transpose()?;
+        let faults = (server_faults, key_faults.as_ref());
         let stop = CancellationToken::new();
         let inject_faults = RecordStream::run_with(&address, async |stream| {
-            Box::pin(self.inject_shared_faults(&stream, machine_names, schedule, server_faults, &stop)).await
+            Box::pin(self.inject_shared_faults(&stream, machine_names, schedule, faults, &stop)).await
         });
         let wait_for_end = async {
             tokio::time::sleep(schedule.duration).await;
@@ -380,6 +410,7 @@ async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Rep
         host_binary: args.common.host_binary.clone().unwrap_or(defaults.host_binary),
         token: if args.common.log_server_urls.is_empty() { defaults.token } else { read_token()? },
         log_store_count: args.common.log_stores,
+        has_key_store: args.common.tenants,
         log_servers: LogServerConfig { count: args.log_servers, ..defaults.log_servers },
         store: StoreConfig::InMemory(args.store),
         directory: Some(directory.clone()),
@@ -406,7 +437,10 @@ async fn run_local_campaign(args: &FaultsArgs, directory: PathBuf) -> Result<Rep
 }
 
 pub async fn run(args: FaultsArgs) -> Result<Report> {
-    let build_campaign = |common: &CommonArgs, store_endpoint: &str, directory| {
+    let build_campaign = |common: &CommonArgs, store_endpoint: &str, directory: PathBuf| {
+        if common.tenants {
+            key_faults::write_master_key(&directory, &read_token()?)?;
+        }
         anyhow::Ok(Campaign::new(common, directory, store_endpoint, read_token()?))
     };
     match &args.role {

@@ -18,9 +18,11 @@ use super::record::RecordStream;
 const PROXY_FAULTS: [FaultKind; 4] =
     [FaultKind::WebPage, FaultKind::EmptySuccess, FaultKind::Redirect, FaultKind::ForeignNotFound];
 
+pub const MAX_WRITE_DELAY_MILLISECONDS: u64 = 15_000;
+
 /// Returns the faults of one round with their names, in a random order.
 fn build_round(client_names: &[String], random: &mut StdRng) -> Vec<(&'static str, Fault)> {
-    let delay_ms = random.random_range(100..15_000);
+    let delay_ms = random.random_range(100..MAX_WRITE_DELAY_MILLISECONDS);
     let outage_kind = if random.random() { FaultKind::Disconnect } else { FaultKind::DropRequest };
     let total_faults = [
         ("store_partition", FaultKind::DropRequest),

@@ -16,7 +16,11 @@ fn read_through(cache: &Cache, owner: u128, sequences: Range<u64>) -> usize {
 
 fn insert_frame(cache: &Cache, key: FrameKey, is_prefetched: bool) {
     let frames = [(key, vec![make_frame(&key, 16)])];
-    if is_prefetched { cache.insert_prefetched(key.disk_id, &frames) } else { cache.insert(key.disk_id, &frames) }
+    cache.insert_frames(
+        key.disk_id,
+        is_prefetched,
+        &frames.map(|(key, parts)| wakedisk_cache::NewFrame { key, parts, cipher: None }),
+    );
 }
 
 fn fill_with_idle_owners(cache: &Cache, pass_count: usize) {

@@ -1,5 +1,6 @@
 //! The cache through its public interface, with damaged and missing storage.
 
+mod encryption;
 mod eviction;
 mod memory;
 mod restart;

@@ -96,7 +96,8 @@ impl Disk {
     pub(crate) async fn upload_rewrite(&self, class: Class, rewrite: Rewrite) -> Result<PendingRewrite> {
         let reservation = self.reserve_pack()?;
         let writer = PackWriter { packs: &self.services.packs, requester: self.get_requester(class), is_cached: true };
-        let moved = move_fragments(writer, self.get_pack_id(reservation.position), rewrite.fragments).await?;
+        let moved =
+            move_fragments(writer, &self.keys, self.get_pack_id(reservation.position), rewrite.fragments).await?;
         Ok(PendingRewrite {
             moved,
             evacuated_packs: rewrite.evacuated_packs,

@@ -97,11 +97,12 @@ impl Disk {
     fn append_record(&self, log: Arc<Log>, id: RecordId, record: Record, dictionary: Dictionary) {
         let (memory, codec, environment) =
             (self.memory.clone(), self.services.config.log_codec, &self.services.environment);
+        let cipher = self.keys.create_cipher(&**environment);
         let append_encoded = move |encoded| log.append_record(id, memory.charge_buffer(encoded));
         if record.get_entry_count() <= MAX_INLINE_ENCODE_COUNT {
-            append_encoded(record.encode_with_dictionary(id, codec, &dictionary));
+            append_encoded(record.encode_with_dictionary(id, codec, &dictionary, cipher.as_ref()));
         } else if codec != Codec::Zstd || !dictionary.is_empty() {
-            let job = move || append_encoded(record.encode_with_dictionary(id, codec, &dictionary));
+            let job = move || append_encoded(record.encode_with_dictionary(id, codec, &dictionary, cipher.as_ref()));
             environment.spawn_job(Pool::Compute, Box::new(job));
         } else {
             let environment = environment.clone();
@@ -109,7 +110,7 @@ impl Disk {
                 let jobs =
                     record.into_parts().into_iter().map(|part| environment.run_job(Pool::Compute, || part.compress()));
                 let parts = futures::future::join_all(jobs).await;
-                environment.run_blocking(move || append_encoded(Record::join_parts(id, &parts))).await;
+                environment.run_blocking(move || append_encoded(Record::join_parts(id, &parts, cipher.as_ref()))).await;
             });
         }
     }

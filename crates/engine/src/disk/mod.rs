@@ -52,6 +52,7 @@ use crate::metrics::Counters;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::prefetch::{Prefetcher, ReadTracker};
+use crate::tenants::DiskKeys;
 use crate::util::memory::{MemoryAccount, MemoryBudget};
 use crate::util::precondition::DiskVersion;
 use crate::util::supervisor::Supervisor;
@@ -91,6 +92,7 @@ pub struct Disk {
     key: DiskKey,
     id: DiskId,
     tenant: Option<DiskTenant>,
+    keys: DiskKeys,
     attachment_id: AttachmentId,
     created_at: u64,
     opened_at: Instant,
@@ -119,6 +121,7 @@ impl Disk {
         services: Arc<DiskServices>,
         checkpointer_services: Arc<CheckpointerServices>,
         stored: StoredHead,
+        keys: DiskKeys,
         manifest: Arc<Manifest>,
         log: Arc<Log>,
     ) -> Arc<Self> {
@@ -131,6 +134,7 @@ impl Disk {
             key: stored.key.clone(),
             id: head.id,
             tenant: head.tenant.clone(),
+            keys,
             attachment_id: head.attachment_id,
             created_at: head.created_at,
             opened_at: Instant::now(),
@@ -182,6 +186,10 @@ impl Disk {
 
     pub fn tenant(&self) -> Option<&DiskTenant> {
         self.tenant.as_ref()
+    }
+
+    pub fn keys(&self) -> &DiskKeys {
+        &self.keys
     }
 
     pub fn attachment_id(&self) -> AttachmentId {

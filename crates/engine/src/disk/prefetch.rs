@@ -134,6 +134,7 @@ impl Disk {
                 let plan = Plan::claim_frames(
                     &disk.services.prefetcher,
                     disk.id.into(),
+                    &disk.keys,
                     fragments.into_iter(),
                     Purpose::ReadAround,
                 );
@@ -170,12 +171,12 @@ impl Disk {
     async fn plan_read_around(&self, chunks: Vec<u32>, distance: Distance) -> Result<Plan> {
         let fragments = self.resolve_chunks(chunks).await?.into_iter().flat_map(|view| view.fragments);
         let fragments = fragments.filter(|fragment| distance == Distance::Near || !is_small_fragment(fragment));
-        Ok(Plan::claim_frames(&self.services.prefetcher, self.id.into(), fragments, Purpose::ReadAround))
+        Ok(Plan::claim_frames(&self.services.prefetcher, self.id.into(), &self.keys, fragments, Purpose::ReadAround))
     }
 
     /// Extends each GET of small fragments to those that its pack has after `chunks`.
     async fn plan_readahead(&self, chunks: Range<u32>) -> Result<Plan> {
-        let (prefetcher, owner) = (self.services.prefetcher.clone(), self.id.into());
+        let (prefetcher, owner, keys) = (self.services.prefetcher.clone(), self.id.into(), self.keys.clone());
         let following_chunks = chunks.end..chunks.end + EXTENSION_CHUNK_COUNT;
         let lock = self.state.lock().tracker.readahead_lock.clone();
         let (_guard, views) = futures::join!(lock.lock(), self.resolve_chunks(chunks.collect()));
@@ -186,7 +187,7 @@ impl Disk {
             .map(|fragment| fragment.location.pack)
             .collect();
         if packs.is_empty() {
-            return Ok(Plan::claim_frames(&prefetcher, owner, fragments.into_iter(), Purpose::Readahead));
+            return Ok(Plan::claim_frames(&prefetcher, owner, &keys, fragments.into_iter(), Purpose::Readahead));
         }
         let pages = self.prefetch_pages(following_chunks.clone()).await.unwrap_or_default();
         // The next GETs of these packs extend this far.
@@ -195,7 +196,14 @@ impl Disk {
         }
         let claim_frames = move || {
             let extensions = select_extensions(&pages, following_chunks, &packs, prefetcher.get_extension_size());
-            Plan::claim_extended_frames(&prefetcher, owner, fragments.into_iter(), extensions, Purpose::Readahead)
+            Plan::claim_extended_frames(
+                &prefetcher,
+                owner,
+                &keys,
+                fragments.into_iter(),
+                extensions,
+                Purpose::Readahead,
+            )
         };
         Ok(self.services.environment.run_blocking(claim_frames).await)
     }

@@ -57,7 +57,8 @@ impl Disk {
             let view_blocks = clamp_to_chunk(&blocks, chunk);
             let output =
                 remaining.split_off_mut(..(view_blocks.end - view_blocks.start).strict_as::<usize>() * BLOCK_SIZE)?;
-            try_read_view(self.services.packs.fetcher.cache(), &view, view_blocks.start, output).then_some(())?;
+            try_read_view(self.services.packs.fetcher.cache(), &self.keys, &view, view_blocks.start, output)
+                .then_some(())?;
         }
         Some(blocks)
     }
@@ -72,7 +73,7 @@ impl Disk {
     }
 
     async fn load_blocks(&self, blocks: Range<u64>) -> Result<Vec<u8>> {
-        let requester = self.get_requester(Class::DemandRead);
+        let (requester, mut are_keys_refreshed) = (self.get_requester(Class::DemandRead), false);
         loop {
             let (mut views, manifest) = self.capture_views(&blocks)?;
             if views.iter().any(|view| view.unresolved != 0) {
@@ -84,11 +85,15 @@ impl Disk {
                 self.wait_for_readahead_plans(&views).await;
                 let layout: Vec<_> = views.iter().map(|view| (view, clamp_to_chunk(&blocks, view.chunk))).collect();
                 let neighbors = self.record_resolved_read(&views);
-                result = self.services.packs.fetcher.read_views(requester, &layout, &neighbors).await;
+                result = self.services.packs.fetcher.read_views(requester, &self.keys, &layout, &neighbors).await;
             }
             match result {
                 // GC may have deleted a pack that a newer manifest of this holder no longer needs.
                 Err(EngineError::Damaged(_)) if self.refresh_manifest(manifest.clone()).await? => {}
+                // The disk was woken during an outage of the key store, and another host had seen a rotation.
+                Err(EngineError::KeyUnavailable(_)) if !std::mem::replace(&mut are_keys_refreshed, true) => {
+                    self.run_until_closed(Box::pin(self.keys.wait_for_refresh())).await?;
+                }
                 result => return result,
             }
         }

@@ -246,7 +246,7 @@ impl Disk {
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {
         let requester = self.get_requester(Class::Stream);
         let writer = PackWriter { packs: &self.services.packs, requester, is_cached: true };
-        let fragments = writer.upload_blocks(self.get_pack_id(pack), layer.iter_blocks().collect()).await;
+        let fragments = writer.upload_blocks(&self.keys, self.get_pack_id(pack), layer.iter_blocks().collect()).await;
         let stored = layer.with_stored_blocks(fragments);
         let mut state = self.state.lock();
         if !state.phase.is_closed() {

@@ -38,6 +38,7 @@ impl Engine {
             Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
             Metric::from_gauge("prefetch_window_bytes", "The most prefetched data that may be in flight", window_bytes),
         ]);
+        metrics.extend(self.tenants.keys.get_metrics());
         metrics.extend(self.collector.get_metrics());
         metrics.extend(self.get_log_store_metrics());
         metrics.extend(self.get_log_server_metrics());

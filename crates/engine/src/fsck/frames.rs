@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
-use wakedisk_format::{ChangeSet, Fragment, Location, Masks, PackId};
+use wakedisk_format::{ChangeSet, Fragment, Location, Masks, PackId, get_section_key_id};
 use wakedisk_store::{Class, Requester};
 
 use super::{Checker, MAX_CONCURRENT_READS};
 use crate::error::{EngineError, Result};
 use crate::packs::reader::{coalesce_ranges, decode_live_blocks};
+use crate::tenants::DiskKeys;
 
 const DATA_REQUESTER: Requester = Requester { class: Class::Prefetch, owner: 0 };
 
@@ -55,10 +56,22 @@ impl DamagedFrames {
     }
 }
 
+/// Without the frame's key, verifies only its checksum.
+fn verify_frame(keys: Option<&DiskKeys>, fragment: Fragment, entry: &[u8]) -> Result<()> {
+    match keys {
+        None if get_section_key_id(entry).is_some() && fragment.location.is_entry_intact(entry) => Ok(()),
+        keys => decode_live_blocks(keys.unwrap_or(&DiskKeys::PLAINTEXT), fragment, entry).map(drop),
+    }
+}
+
 /// Decompresses one frame at a time. Skips the `entries` that are missing.
-fn verify_entries(frames: &[(Location, Masks)], entries: &[Result<Bytes>]) -> Option<(Location, DamagedRange)> {
+fn verify_entries(
+    keys: Option<&DiskKeys>,
+    frames: &[(Location, Masks)],
+    entries: &[Result<Bytes>],
+) -> Option<(Location, DamagedRange)> {
     let mut failures = frames.iter().zip(entries).filter_map(|(&(location, masks), entry)| {
-        let result = decode_live_blocks(Fragment { location, masks }, entry.as_ref().ok()?);
+        let result = verify_frame(keys, Fragment { location, masks }, entry.as_ref().ok()?);
         Some((location, result.err()?))
     });
     let (first, error) = failures.next()?;
@@ -70,6 +83,7 @@ impl Checker<'_> {
     /// Adds the packs that are missing or truncated to `incomplete_packs`.
     pub(super) async fn find_damaged_frames(
         &self,
+        keys: Option<&DiskKeys>,
         frames: FrameSet,
         incomplete_packs: &mut BTreeSet<PackId>,
     ) -> DamagedFrames {
@@ -77,7 +91,7 @@ impl Checker<'_> {
             let frames = frames.into_iter().map(|((offset, length), masks)| (Location { pack, offset, length }, masks));
             coalesce_ranges(frames.collect())
         });
-        let checks = stream::iter(ranges).map(|range| self.verify_range(range));
+        let checks = stream::iter(ranges).map(|range| self.verify_range(keys.cloned(), range));
         let damaged = checks.buffer_unordered(MAX_CONCURRENT_READS).filter_map(|(damaged, incomplete_pack)| {
             incomplete_packs.extend(incomplete_pack);
             std::future::ready(damaged)
@@ -85,11 +99,18 @@ impl Checker<'_> {
         DamagedFrames(damaged.boxed().collect().await)
     }
 
-    async fn verify_range(&self, frames: Vec<(Location, Masks)>) -> (Option<(Location, DamagedRange)>, Option<PackId>) {
+    async fn verify_range(
+        &self,
+        keys: Option<DiskKeys>,
+        frames: Vec<(Location, Masks)>,
+    ) -> (Option<(Location, DamagedRange)>, Option<PackId>) {
         let _read_permit = self.read_permits.acquire().await;
         let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(DATA_REQUESTER, &frames).await;
         let _decode_permit = self.decode_permits.acquire().await;
         let incomplete_pack = entries.iter().any(Result::is_err).then_some(frames[0].0.pack);
-        (self.fsck.environment.run_blocking(move || verify_entries(&frames, &entries)).await, incomplete_pack)
+        (
+            self.fsck.environment.run_blocking(move || verify_entries(keys.as_ref(), &frames, &entries)).await,
+            incomplete_pack,
+        )
     }
 }

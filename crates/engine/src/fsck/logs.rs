@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
-use wakedisk_format::{CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, Record};
+use wakedisk_format::{
+    CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, Record, get_section_key_id,
+};
 
 use super::log_servers::check_groups;
 use super::{Fsck, REQUESTER};
@@ -59,9 +61,10 @@ pub(super) async fn check_log(
     errors.iter().map(|error| format!("commit log: {error}")).collect()
 }
 
-/// A record that depends on others is not decompressed, because they lie in other slots. Its checksum covers every byte.
+/// A record that depends on others is not decompressed, because they lie in other slots, and neither is an encrypted
+/// one. Its checksum covers every byte.
 fn verify_record(entry: &CommitEntry, bytes: &[u8]) -> Result<(), FormatError> {
-    if entry.dependency_count == 0 {
+    if entry.dependency_count == 0 && get_section_key_id(bytes).is_none() {
         return Record::decode(entry.id, bytes).map(drop);
     }
     Record::verify(entry.id, bytes)?;

@@ -77,6 +77,8 @@ pub struct FsckReport {
     pub unreferenced_pack_count: u64,
     /// What forks use in their ancestors' packs, summed over the forks. It takes no further space.
     pub shared_bytes: u64,
+    /// Disks whose key is unavailable. That is no problem of their data, of which only the checksums are verified.
+    pub keyless_disk_count: u64,
     pub problem_count: u64,
     /// The first of the problems.
     pub problems: Vec<String>,
@@ -94,6 +96,7 @@ impl FsckReport {
         self.garbage_bytes += other.garbage_bytes;
         self.unreferenced_pack_count += other.unreferenced_pack_count;
         self.shared_bytes += other.shared_bytes;
+        self.keyless_disk_count += other.keyless_disk_count;
         self.problem_count += other.problem_count.max(other.problems.len() as u64);
         self.problems.extend(other.problems.into_iter().take(MAX_REPORTED_PROBLEM_COUNT - self.problems.len()));
     }
@@ -266,8 +269,10 @@ impl Checker<'_> {
 
     /// Also returns the referenced packs that are missing or truncated.
     async fn check_head(&self, key: &DiskKey, head: &Head) -> (FsckReport, BTreeSet<PackId>) {
+        let keys = self.fsck.packs.keys.load_disk_keys(head).await.ok();
         let mut report = FsckReport {
             disk_count: u64::from(head.state == DiskState::Live),
+            keyless_disk_count: u64::from(head.state == DiskState::Live && keys.is_none()),
             snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
             ..FsckReport::default()
         };
@@ -275,8 +280,11 @@ impl Checker<'_> {
         let (listing, incomplete_packs) =
             (self.list_owned_packs(head).map_ok(Arc::new).boxed().shared(), &Mutex::default());
         // The pages of an awake disk are soon replaced, so their reads wait for nothing else.
-        let (inventory, checks, usage) =
-            futures::join!(listing.clone(), self.check_runs(head.id, &listing, runs), self.load_usage(&head.manifest));
+        let (inventory, checks, usage) = futures::join!(
+            listing.clone(),
+            self.check_runs(head.id, keys.as_ref(), &listing, runs),
+            self.load_usage(&head.manifest)
+        );
         let inventory = inventory.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
         let checks = &checks;
         let current = check_manifest(&head.manifest, usage, checks, incomplete_packs);

@@ -16,6 +16,7 @@ use super::{Checker, PackListing, REQUESTER};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{Run, iter_page_usage};
 use crate::packs::page_cache::{CacheMode, estimate_page_memory};
+use crate::tenants::DiskKeys;
 use crate::util::batches::split_batches;
 use crate::util::memory::MemoryPool;
 
@@ -83,6 +84,7 @@ impl References {
 
 struct RunGroup<'a> {
     checker: &'a Checker<'a>,
+    keys: Option<&'a DiskKeys>,
     runs: Vec<Run>,
     /// For each run, its first error, or the checksum of its usage page less those of the pages scanned so far.
     remainders: Vec<Result<u64>>,
@@ -149,7 +151,7 @@ impl RunGroup<'_> {
 
     /// Verifies `frames`. If one is damaged, reads `batches` again to find the runs that reference it.
     async fn verify_frames(&mut self, frames: FrameSet, batches: &[&[ListedPage]]) {
-        let damaged = self.checker.find_damaged_frames(frames, &mut self.incomplete_packs).await;
+        let damaged = self.checker.find_damaged_frames(self.keys, frames, &mut self.incomplete_packs).await;
         for batch in if damaged.is_empty() { &[] } else { batches } {
             for (listed, page) in batch.iter().zip(self.load_pages(batch).await) {
                 if let Some(error) = page.map_or_else(Some, |page| damaged.find_error(&page)) {
@@ -165,10 +167,11 @@ impl Checker<'_> {
         self.fsck.memory.get_pool_size() / BATCH_SIZE_DIVISOR
     }
 
-    /// Returns the findings for each of `runs`. `listing` has the packs of `disk_id`.
+    /// Returns the findings for each of `runs`. `listing` has the packs of `disk_id`, whose `keys` may be unavailable.
     pub(super) async fn check_runs(
         &self,
         disk_id: DiskId,
+        keys: Option<&DiskKeys>,
         listing: &PackListing<'_>,
         runs: BTreeSet<RunRef>,
     ) -> BTreeMap<RunRef, RunCheck> {
@@ -191,13 +194,19 @@ impl Checker<'_> {
         }
         let estimate_memory = |run: &RunRef| DIRECTORY_MEMORY_FACTOR * estimate_page_memory(run.directory);
         for group in split_batches(&unchecked, self.get_batch_size(), estimate_memory) {
-            checks.extend(group.iter().copied().zip(self.check_group(disk_id, listing, group).await));
+            checks.extend(group.iter().copied().zip(self.check_group(disk_id, keys, listing, group).await));
         }
         unchecked.iter().zip(guards).for_each(|(run, mut guard)| *guard = checks.get(run).cloned());
         checks
     }
 
-    async fn check_group(&self, disk_id: DiskId, listing: &PackListing<'_>, references: &[RunRef]) -> Vec<RunCheck> {
+    async fn check_group(
+        &self,
+        disk_id: DiskId,
+        keys: Option<&DiskKeys>,
+        listing: &PackListing<'_>,
+        references: &[RunRef],
+    ) -> Vec<RunCheck> {
         let extent_count = references.iter().map(get_max_extent_count).fold(0, u64::saturating_add);
         let memory_size = 3 * extent_count.saturating_mul(FRAME_MEMORY_SIZE).min(self.get_batch_size());
         let _reservation = self.fsck.memory.reserve(MemoryPool::CheckedRuns, memory_size).await;
@@ -211,7 +220,7 @@ impl Checker<'_> {
             }
         }
         let (mut group, mut unchecked_pages) =
-            (RunGroup { checker: self, runs, remainders, incomplete_packs: BTreeSet::new() }, Vec::new());
+            (RunGroup { checker: self, keys, runs, remainders, incomplete_packs: BTreeSet::new() }, Vec::new());
         for ((_, location), run_indices) in run_indices {
             let page = ListedPage { location, run_indices };
             match self.intact_pages.lock().get(&location) {

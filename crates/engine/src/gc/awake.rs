@@ -448,7 +448,8 @@ impl<'a> AwakeDiskCollector<'a> {
         let reservation = disk.reserve_pack()?;
         let (writer, allocate_pack) = (self.get_writer(), || disk.allocate_pack());
         let sink = PackSink::new(writer, &allocate_pack);
-        let relocation = context.relocate_blocks(&sink, head, &self.roots, victims, self.pinned_ids.clone()).await?;
+        let relocation =
+            context.relocate_blocks(&sink, disk.keys(), head, &self.roots, victims, self.pinned_ids.clone()).await?;
         context.update_reports(|report| report.moved_bytes += relocation.get_moved_bytes());
         // A run that is merged during one round passes its references on to a run that the next round substitutes.
         for _ in 0..MAX_SUBSTITUTION_COUNT {

@@ -19,6 +19,7 @@ use crate::packs::rewrite::{Rewrite, move_fragments, select_unchanged};
 use crate::packs::writer::PackWriter;
 use crate::protocol;
 use crate::protocol::head::Substitution;
+use crate::tenants::DiskKeys;
 
 /// Leaves a wake enough time to read and swap the head between two steps.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,6 +82,15 @@ impl<'a> GcContext<'a> {
         if has_abandoned_copies(inventory, roots, &victims) {
             victims.clear();
         }
+        // Only compaction needs keys. Without them, the watermark still rises, so that orphans are deleted.
+        if !victims.is_empty()
+            && let Err(error) = self.load_keys(&stored.head).await
+        {
+            if inventory.keys().all(|pack| roots.contains(*pack)) {
+                return Err(error);
+            }
+            victims.clear();
+        }
         // Erasing inherited packs may copy the whole disk, which one swap per second would draw out.
         let is_relocated =
             is_relocation_needed(&victims, roots) || victims.iter().all(|victim| victim.pack.disk_id != stored.head.id);
@@ -107,7 +117,9 @@ impl<'a> GcContext<'a> {
         let _permit = self.collector.state.relocations.acquire().await;
         let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
         let mut sink = PackSink::new(self.get_maintenance_writer(), &allocate_pack);
-        let relocation = self.relocate_blocks(&sink, &stored.head, roots, victims, pinned_ids).await?;
+        let relocation = self
+            .relocate_blocks(&sink, &self.load_keys(&stored.head).await?, &stored.head, roots, victims, pinned_ids)
+            .await?;
         let substitution = self.prepare_substitution(&mut sink, &stored.head, roots, &relocation).await?;
         sink.finish().await;
         let is_published = self.publish_substitution(stored, &substitution).await?;
@@ -134,6 +146,10 @@ impl<'a> GcContext<'a> {
         protocol::head::publish_maintenance(&mut head, stored.head.manifest.clone(), wake_nonce);
         protocol::head::substitute_runs(&mut head, substitution);
         Box::pin(self.swap_rewritten_head(stored, head)).await
+    }
+
+    async fn load_keys(self, head: &Head) -> Result<DiskKeys> {
+        self.collector.packs.keys.load_disk_keys(head).await
     }
 
     fn get_maintenance_writer(self) -> PackWriter<'a> {
@@ -183,7 +199,11 @@ impl<'a> GcContext<'a> {
         let (collector, requester, mut head) = (self.collector, self.get_requester(), stored.head.clone());
         let allocate_pack = || self.allocate_maintenance_pack(&stored.head);
         let writer = self.get_maintenance_writer();
-        let moved = move_fragments(writer, allocate_pack(), rewrite.fragments).await?;
+        let pack = allocate_pack();
+        let moved = match rewrite.fragments.is_empty() {
+            true => Vec::new(),
+            false => move_fragments(writer, &self.load_keys(&head).await?, pack, rewrite.fragments).await?,
+        };
         let base = Manifest::new(head.manifest.clone());
         let changes = select_unchanged(&collector.packs.pages, requester, &base, moved).await?;
         let mut sink = PackSink::new(writer, &allocate_pack);

@@ -294,6 +294,9 @@ impl<'a> GcContext<'a> {
     }
 
     fn report_error(self, key: &DiskKey, error: &EngineError) {
+        if let EngineError::KeyUnavailable(_) = error {
+            return tracing::info!(disk = %key.name, %error, "GC postpones the compaction of the disk");
+        }
         tracing::error!(disk = %key.name, %error, "GC skips the disk");
         self.update_reports(|report| report.add_error(format!("disk {}: {error}", key.name)));
     }

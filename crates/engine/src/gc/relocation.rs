@@ -16,6 +16,7 @@ use crate::pacing::gc_rate::GcPriority;
 use crate::packs::index::{PackSink, RunScan, find_oldest_reference, rewrite_run};
 use crate::packs::rewrite::{MovedFragment, move_fragments};
 use crate::protocol::head::Substitution;
+use crate::tenants::DiskKeys;
 use crate::util::memory::Reservation;
 
 /// The memory that tracks one fragment: its entry in a plan, and in `Relocation::moved`.
@@ -91,6 +92,7 @@ impl GcContext<'_> {
     pub(super) async fn relocate_blocks(
         self,
         sink: &PackSink<'_>,
+        keys: &DiskKeys,
         head: &Head,
         roots: &Roots,
         mut victims: Vec<Victim>,
@@ -140,13 +142,13 @@ impl GcContext<'_> {
         };
         let split_groups = move || groups.into_values().flat_map(split_group).collect();
         let steps: Vec<Vec<Victim>> = collector.environment.run_blocking(split_groups).await;
-        let steps: Vec<_> = steps.into_iter().map(|victims| self.move_step(sink, victims)).collect();
+        let steps: Vec<_> = steps.into_iter().map(|victims| self.move_step(sink, keys, victims)).collect();
         relocation.moved = stream::iter(steps).buffered(AWAKE_STEP_COUNT).try_concat().await?;
         relocation.moved.sort_by_key(|moved| moved.source);
         Ok(relocation)
     }
 
-    async fn move_step(self, sink: &PackSink<'_>, victims: Vec<Victim>) -> Result<Vec<MovedFragment>> {
+    async fn move_step(self, sink: &PackSink<'_>, keys: &DiskKeys, victims: Vec<Victim>) -> Result<Vec<MovedFragment>> {
         let (state, is_sleeping) = (&self.collector.state, self.priority == GcPriority::Sleeping);
         let pack = (sink.allocate_pack)();
         if is_sleeping || victims.iter().any(|victim| victim.pack.disk_id != pack.disk_id) {
@@ -155,7 +157,7 @@ impl GcContext<'_> {
         let _permit = if is_sleeping { &state.sleeping_steps } else { &state.awake_steps }.acquire().await;
         let mut fragments: Vec<_> = victims.into_iter().flat_map(|victim| victim.fragments).collect();
         fragments.sort_by_key(|(chunk, _)| *chunk);
-        move_fragments(sink.writer, pack, fragments).await
+        move_fragments(sink.writer, keys, pack, fragments).await
     }
 
     /// Writes every run and history page of `head` that references a victim again.

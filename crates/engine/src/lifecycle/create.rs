@@ -13,11 +13,13 @@ use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
 use crate::bucket::{FormatGate, HeadStore, StoredHead};
+use crate::config::EngineConfig;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::gc::Collector;
 use crate::protocol;
 use crate::protocol::head::Attachment;
+use crate::tenants::KeyProvider;
 use crate::util::name_locks::NameLocks;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -74,8 +76,10 @@ pub(super) enum NameClaim<'a> {
 /// Creates the first version of heads. An unfinished creation does not keep its name, so that an interrupted one can be
 /// repeated.
 pub(crate) struct HeadCreator {
+    config: Arc<EngineConfig>,
     environment: Arc<dyn Environment>,
     gate: Arc<FormatGate>,
+    keys: Arc<KeyProvider>,
     heads: Arc<HeadStore>,
     collector: Arc<Collector>,
     /// Keeps this host's creations, forks and undeletes of one name from cancelling one another. Taken before a disk's name lock.
@@ -84,28 +88,33 @@ pub(crate) struct HeadCreator {
 
 impl HeadCreator {
     pub fn new(
+        config: Arc<EngineConfig>,
         environment: Arc<dyn Environment>,
         gate: Arc<FormatGate>,
+        keys: Arc<KeyProvider>,
         heads: Arc<HeadStore>,
         collector: Arc<Collector>,
     ) -> Self {
-        Self { environment, gate, heads, collector, reservation_locks: NameLocks::default() }
+        Self { config, environment, gate, keys, heads, collector, reservation_locks: NameLocks::default() }
     }
 
-    /// Returns the tenant of a new disk for which `name` was requested. `parent` is that of the disk that it forks.
+    /// Returns the tenant of a new disk for which `name` was requested. `parent` is `Some` for a fork, and has the tenant
+    /// of its parent.
     pub(super) async fn resolve_tenant(
         &self,
         name: Option<&TenantName>,
-        parent: Option<&DiskTenant>,
+        parent: Option<Option<&DiskTenant>>,
     ) -> Result<Option<DiskTenant>> {
-        let Some(name) = name else { return Ok(parent.cloned()) };
-        self.gate.require_finalized("a disk with a tenant").await?;
-        if parent.is_some_and(|parent| parent.name != *name) {
-            return Err(EngineError::Conflict(format!(
-                "a fork for tenant {name} cannot start from another tenant's disk"
-            )));
+        match name.or(parent.flatten().map(|parent| &parent.name)) {
+            Some(name) => {
+                self.gate.require_finalized("a disk with a tenant").await?;
+                Box::pin(self.keys.resolve_tenant(name, parent)).await.map(Some)
+            }
+            None if self.config.is_encryption_required => Err(EngineError::InvalidArgument(
+                "this host has --require-encryption, so a new disk needs a tenant".to_owned(),
+            )),
+            None => Ok(None),
         }
-        Ok(Some(DiskTenant { name: name.clone() }))
     }
 
     pub(super) fn build_empty_head(&self, size: u64) -> Head {

@@ -23,7 +23,7 @@ impl DiskManager {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        self.replace_content(name, "delete", SnapshotQuery::NONE, delete).await.map(drop)
+        self.replace_content(name, true, SnapshotQuery::NONE, delete).await.map(drop)
     }
 
     pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {

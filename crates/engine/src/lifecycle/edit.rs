@@ -115,15 +115,16 @@ impl DiskManager {
         stored.await
     }
 
-    /// Applies an edit that discards the disk's content, and so needs none of its records, which may be damaged.
+    /// Applies a purge or a restore, which discards the disk's content, and so needs none of its records, which may be damaged.
     pub(super) async fn replace_content(
         &self,
         name: &DiskName,
-        verb: &'static str,
+        is_purge: bool,
         query: SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
-        let options = ReleaseOptions { damage_policy: DamagePolicy::Ignore, ..DiscardWrites.into() };
+        let verb = if is_purge { "delete" } else { "restore" };
+        let options = ReleaseOptions { damage_policy: DamagePolicy::Ignore, is_purge, ..DiscardWrites.into() };
         self.edit_sleeping_disk(name, verb, options, query, edit).await
     }
 
@@ -159,6 +160,14 @@ impl DiskManager {
     async fn release_for_edit(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
         let error = match self.ensure_released(name, options).await {
             Err(error) if options.damage_policy == DamagePolicy::Ignore && error.is_log_unreadable() => error,
+            // Rule `DiscardOnlyWithKey`.
+            Ok(stored)
+                if options.damage_policy == DamagePolicy::Ignore
+                    && !options.is_purge
+                    && stored.head.holder.is_some() =>
+            {
+                return self.packs.keys.load_disk_keys(&stored.head).await.map(|_| stored);
+            }
             result => return result,
         };
         // The head itself may be what is damaged, and healing an inconsistent store loses nothing.

@@ -5,7 +5,7 @@ mod reader;
 use std::ops::Range;
 
 use bytes::Bytes;
-use wakedisk_format::{CHUNK_SIZE, DiskName, GcEntry, Pin, PinId, Snapshot, SnapshotName};
+use wakedisk_format::{CHUNK_SIZE, DiskName, DiskTenant, GcEntry, Pin, PinId, Snapshot, SnapshotName};
 use wakedisk_store::Class;
 
 use self::reader::ExportReader;
@@ -38,6 +38,7 @@ impl DiskManager {
     pub async fn begin_export(&self, name: &DiskName, snapshot_name: Option<&SnapshotName>) -> Result<ImageExport> {
         let environment = &self.environment;
         let source = self.read_snapshot_source(name, snapshot_name).await?;
+        self.packs.keys.load_disk_keys(&source.head).await?;
         let (owner_id, body) =
             (PinStore::build_export_owner_id(environment.generate_random()), Pin::Export { nonce: 0 });
         let pin = match snapshot_name {
@@ -83,7 +84,8 @@ impl DiskManager {
     }
 
     pub async fn open_export<'a>(&'a self, id: &'a ExportId) -> Result<ExportReader<'a>> {
-        Ok(ExportReader { manager: self, id, snapshot: self.read_exported_snapshot(id).await? })
+        let (snapshot, tenant) = self.read_exported_snapshot(id).await?;
+        Ok(ExportReader { manager: self, id, snapshot, tenant })
     }
 
     /// Restarts the grace period of the export's pin.
@@ -123,14 +125,16 @@ impl DiskManager {
         self.heads.follow_destinations(requester, stored.ok_or_else(|| refuse_ended_export(id))?).await
     }
 
-    async fn read_exported_snapshot(&self, id: &ExportId) -> Result<Snapshot> {
+    /// Also returns the tenant of its disk.
+    async fn read_exported_snapshot(&self, id: &ExportId) -> Result<(Snapshot, Option<DiskTenant>)> {
         let requester = Class::Control.into();
         let mut stored = self.read_exported_head(id).await?;
         loop {
             let key = stored.key.clone();
             let loaded = self.heads.load_snapshot_by_id(requester, stored, id.pin.snapshot_id).await;
             let result = loaded.and_then(|loaded| {
-                loaded.head.find_snapshot(id.pin.snapshot_id).cloned().ok_or_else(|| refuse_ended_export(id))
+                let snapshot = loaded.head.find_snapshot(id.pin.snapshot_id).ok_or_else(|| refuse_ended_export(id))?;
+                Ok((snapshot.clone(), loaded.head.tenant.clone()))
             });
             if result.is_ok() {
                 return result;

@@ -28,6 +28,7 @@ use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::prefetch::{WakePrefetch, preload_index};
 use crate::protocol;
+use crate::tenants::DiskKeys;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 #[derive(Debug, Clone)]
@@ -153,9 +154,13 @@ impl ForkCreation {
             return Ok(None);
         }
         let Source { parent, tenant, manifest } = source;
+        let keys = match self.manager.packs.keys.load_tenant_keys(stored.head.id, tenant.as_ref()).await {
+            Ok(keys) => keys,
+            Err(error) => return creator.cancel_creation(stored).await.and(Err(error)),
+        };
         let prefetch = manifest
             .filter(|_| self.is_woken)
-            .map(|manifest| Opening::start_prefetch(&self.manager, stored.head.id, &manifest));
+            .map(|manifest| Opening::start_prefetch(&self.manager, stored.head.id, &keys, &manifest));
         let pin = PinId { disk_id: parent.disk_id, snapshot_id: parent.snapshot_id, owner_id: stored.head.id };
         let write_markers = self.manager.heads.write_incarnation_markers(Class::Control.into(), &stored);
         let prepare_commit = async {
@@ -167,7 +172,7 @@ impl ForkCreation {
         match run_until_request_end(prepare_commit.boxed()).await.flatten() {
             Ok(Some(mut head)) => {
                 protocol::head::set_tenant(&mut head, tenant);
-                self.commit_fork(&stored, head, pin, prefetch).boxed().await
+                self.commit_fork(&stored, head, pin, keys, prefetch).boxed().await
             }
             result => {
                 let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(&parent, pin));
@@ -213,7 +218,8 @@ impl ForkCreation {
     }
 
     async fn resolve_tenant(&self, parent: Option<&DiskTenant>) -> Result<Option<DiskTenant>> {
-        run_until_request_end(self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), parent)).await?
+        run_until_request_end(self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), Some(parent)))
+            .await?
     }
 
     /// Returns the parent with the id of a snapshot that it does not have yet.
@@ -292,11 +298,12 @@ impl ForkCreation {
         reservation: &StoredHead,
         head: Head,
         pin: PinId,
+        keys: DiskKeys,
         prefetch: Option<WakePrefetch>,
     ) -> Result<Option<Fork>> {
         let manager = &self.manager;
         let (stored, disk) = match self.is_woken {
-            true => self.commit_and_open_disk(reservation.clone(), head.clone(), prefetch).await?,
+            true => self.commit_and_open_disk(reservation.clone(), head.clone(), keys, prefetch).await?,
             false => {
                 (manager.heads.swap_head(Class::Control.into(), reservation, head.clone()).await?.into_current(), None)
             }
@@ -317,6 +324,7 @@ impl ForkCreation {
         &self,
         reservation: StoredHead,
         head: Head,
+        keys: DiskKeys,
         prefetch: Option<WakePrefetch>,
     ) -> Result<(StoredHead, Option<Arc<Disk>>)> {
         let commit = async move |manager: Arc<DiskManager>, name| {
@@ -325,7 +333,7 @@ impl ForkCreation {
                 let write = manager.heads.swap_head(Class::Control.into(), &reservation, head).await?;
                 return Ok((write.into_current(), None));
             }
-            let opening = Opening { manager: &manager, attachment: manager.generate_attachment(), prefetch };
+            let opening = Opening { manager: &manager, attachment: manager.generate_attachment(), keys, prefetch };
             let (write, disk) = opening.swap_head(&reservation, head).await?;
             Ok((write.into_current(), disk))
         };

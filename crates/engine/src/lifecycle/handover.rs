@@ -17,6 +17,7 @@ use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
 use crate::takeover::{Goal, TakeoverRequest};
+use crate::tenants::ExportedKeys;
 
 /// The log that the heads of the disks name on their arrival, even if it has been sealed by then.
 #[derive(Clone)]
@@ -43,6 +44,9 @@ pub struct MovedHead {
     incarnation: u32,
     etag: String,
     object: Vec<u8>,
+    /// So that the guest does not depend on the key store meanwhile.
+    #[serde(default)]
+    keys: Vec<ExportedKeys>,
 }
 
 /// Returns whether the process of `log_id` can continue from `head`, which has the attachment of a hand-over to that log.
@@ -103,7 +107,13 @@ impl DiskManager {
                 return Err(lost);
             }
             let object = head.encode(&HeadStore::format_key(&key)).into();
-            Ok(MovedHead { name: name.to_string(), incarnation: key.incarnation, etag: etag.0, object })
+            Ok(MovedHead {
+                name: name.to_string(),
+                incarnation: key.incarnation,
+                etag: etag.0,
+                object,
+                keys: disk.keys().export_keys(),
+            })
         });
         handover.await
     }
@@ -119,6 +129,7 @@ impl DiskManager {
         let adoption = self.run_exclusively(name, async move |manager, name| {
             let key = DiskKey { name: name.clone(), incarnation: moved.incarnation };
             let mut stored = StoredHead::decode(&key, Object { bytes: moved.object.into(), etag: ETag(moved.etag) })?;
+            let keys = manager.packs.keys.import_disk_keys(&stored.head, moved.keys)?;
             let (attachment, mut log) = (Attachment::from(&stored.head), log);
             if stored.head.holder.is_none() {
                 log.mark_sealed();
@@ -145,7 +156,8 @@ impl DiskManager {
                 };
             }
             let manifest = Manifest::new(stored.head.manifest.clone());
-            let prefetch = WakePrefetch::start(&manager.prefetcher, stored.head.id, manifest, Admission::Immediate);
+            let prefetch =
+                WakePrefetch::start(&manager.prefetcher, stored.head.id, keys, manifest, Admission::Immediate);
             Ok(manager.start_disk(stored, log, prefetch))
         });
         adoption.await

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
-    BLOCK_SIZE, DiskId, DiskName, DiskState, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
+    BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -44,6 +44,7 @@ pub struct Import {
     name: DiskName,
     id: DiskId,
     size: u64,
+    tenant: Option<DiskTenant>,
     /// Describes the disk as `finish` publishes it.
     info: DiskInfo,
     next_sequence: AtomicU64,
@@ -59,7 +60,7 @@ impl DiskManager {
     pub async fn begin_tenant_import(&self, name: &DiskName, size: u64, tenant: Option<&TenantName>) -> Result<Import> {
         check_disk_size(size)?;
         let tenant = self.creator.resolve_tenant(tenant, None).await?;
-        let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant);
+        let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant.clone());
         let id = head.id;
         let stored = self.creator.claim_name(name, head).await?;
         if stored.head.id != id {
@@ -80,6 +81,7 @@ impl DiskManager {
             name: name.clone(),
             id,
             size,
+            tenant,
             info,
             next_sequence: 0.into(),
             state: state.into(),
@@ -106,9 +108,10 @@ impl Import {
     /// with different data.
     pub async fn write_extents(&self, extents: &[(u64, Bytes)]) -> Result<()> {
         let blocks = self.split_extents(extents)?;
+        let keys = self.manager.packs.keys.load_tenant_keys(self.id, self.tenant.as_ref()).await?;
         let fragments = match blocks.is_empty() {
             true => Vec::new(),
-            false => self.get_writer().upload_blocks(self.allocate_pack(), blocks).await,
+            false => self.get_writer().upload_blocks(&keys, self.allocate_pack(), blocks).await,
         };
         let mut state = self.state.lock().await;
         if state.swapped_at.elapsed() >= RENEWAL_INTERVAL {

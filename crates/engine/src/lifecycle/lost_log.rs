@@ -18,6 +18,8 @@ pub enum TakeoverState {
     Running(Option<Claim>),
     /// The takeover has ended without releasing the disk.
     Damaged,
+    /// The same, while the disk's key is unavailable for this reason.
+    KeyUnavailable(String),
 }
 
 /// What a disk loses by continuing from its checkpoint.
@@ -44,9 +46,17 @@ impl DiskManager {
             Ok(match descriptor.state {
                 LogState::Sealing => Some(TakeoverState::Running(descriptor.claim)),
                 LogState::Active => None,
-                LogState::Recovered(_) => (descriptor.is_damaged(&stored.key)
-                    || self.confirm_outdated_head(&stored, &descriptor).await?)
-                    .then_some(TakeoverState::Damaged),
+                LogState::Recovered(_)
+                    if descriptor.is_damaged(&stored.key)
+                        || self.confirm_outdated_head(&stored, &descriptor).await? =>
+                {
+                    let key_error = self.packs.keys.load_disk_keys(&stored.head).await.err();
+                    Some(
+                        key_error
+                            .map_or(TakeoverState::Damaged, |error| TakeoverState::KeyUnavailable(error.to_string())),
+                    )
+                }
+                LogState::Recovered(_) => None,
             })
         };
         futures::try_join!(self.catalog.describe_disk(&stored), read_takeover)
@@ -85,6 +95,8 @@ impl DiskManager {
             let Some(log_id) = stored.head.holder.as_ref().map(|holder| holder.log_id) else {
                 return Ok((self.catalog.describe_disk(&stored).await?, None));
             };
+            // Rule `DiscardOnlyWithKey`. While they are held, this host's takeovers have the keys too.
+            let _keys = self.packs.keys.load_disk_keys(&stored.head).await?;
             let options = ReleaseOptions { damage_policy: DamagePolicy::FailOnStall, ..ReleaseOptions::default() };
             let cause = match self.ensure_released(name, options).await {
                 Ok(released) => return Ok((self.catalog.describe_disk(&released).await?, None)),
@@ -134,7 +146,7 @@ impl DiskManager {
             let count_lost_flushes = |head: &Head| newest_generation.saturating_sub(head.generation);
             if !is_loss_accepted {
                 let mut checkpoint = stored.clone();
-                checkpoint.head = self.recoverer.salvage_disk(log_id, &descriptor, &stored).await.unwrap_or(head);
+                checkpoint.head = self.recoverer.salvage_disk(log_id, &descriptor, &stored).await?.unwrap_or(head);
                 let loss = FlushLoss {
                     cause,
                     known_flush_count: count_lost_flushes(&checkpoint.head),
@@ -147,14 +159,14 @@ impl DiskManager {
             let recovered = run_until_request_end(takeover.wait_for_result()).await??;
             if recovered.is_listed_as_damaged(&stored.key) {
                 // The failure above may predate this request. If this attempt releases the disk, the swap conflicts.
-                match self.recoverer.run_new_takeover(log_id, Goal::Repair).await {
+                match self.recoverer.repair_disk(log_id, &stored.key).await {
                     Err(error) if !error.is_log_unreadable() => return Err(error),
                     _ => {}
                 }
             } else if !recovered.is_abandoned && !recovered.is_head_outdated(&stored.head) {
                 continue;
             }
-            let mut head = self.recoverer.salvage_disk(log_id, &recovered, &stored).await.unwrap_or(head);
+            let mut head = self.recoverer.salvage_disk(log_id, &recovered, &stored).await?.unwrap_or(head);
             let mut loss = FlushLoss { cause, known_flush_count: count_lost_flushes(&head), other_disks: Vec::new() };
             // Only the response reports the loss, and an abandonment can take longer than a request.
             check_request_scope(&*self.environment)?;

@@ -31,6 +31,8 @@ pub(crate) struct ReleaseOptions {
     pub attachment_id: Option<AttachmentId>,
     /// The edit cannot tell a head that never had it from one in which another request has undone it.
     pub is_repetition_unsafe: bool,
+    /// With [`DamagePolicy::Ignore`], also accepts a disk whose records only lack their key.
+    pub is_purge: bool,
 }
 
 impl From<InterruptionPolicy> for ReleaseOptions {
@@ -116,6 +118,10 @@ impl DiskManager {
                 None => self.heads.read_live_head(Class::Control.into(), name).await?,
             };
             progress.check_version(&stored, expected_version)?;
+            if is_forced && !has_attempted_takeover {
+                // A wake that is bound to fail must not end the holder's attachment.
+                self.packs.keys.load_disk_keys(&stored.head).await?;
+            }
             let mut observed = None;
             if let Some(holder) = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
                 let read = self.descriptors.read_descriptor(Class::Control, holder.log_id);

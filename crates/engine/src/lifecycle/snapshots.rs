@@ -222,7 +222,7 @@ impl DiskManager {
             protocol::head::restore_snapshot(head, get_snapshot(&disk, head, &name)?.id, replacement);
             Ok(())
         };
-        let edit = |query| self.replace_content(disk_name, "restore", query, restore.clone());
+        let edit = |query| self.replace_content(disk_name, false, query, restore.clone());
         let stored = retry_without_pages(query, edit).await?;
         Ok(DiskInfo::from(&stored))
     }

@@ -17,6 +17,7 @@ use crate::packs::manifest::Manifest;
 use crate::prefetch::{Admission, WakePrefetch};
 use crate::protocol;
 use crate::protocol::head::Attachment;
+use crate::tenants::DiskKeys;
 use crate::util::precondition::check_attachment_version;
 use crate::util::request_scope::check_request_scope;
 
@@ -138,7 +139,8 @@ impl DiskManager {
     pub(super) fn start_disk(&self, stored: StoredHead, log: Arc<Log>, prefetch: WakePrefetch) -> Arc<Disk> {
         let (services, manifest) = (self.disk_services.clone(), prefetch.manifest.clone());
         let head = stored.head.clone();
-        let disk = Disk::open(services, self.checkpointer_services.clone(), stored, manifest, log);
+        let disk =
+            Disk::open(services, self.checkpointer_services.clone(), stored, prefetch.keys.clone(), manifest, log);
         self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone(), &head));
         disk.adopt_prefetch(prefetch);
         self.disks.insert(disk.clone());
@@ -150,20 +152,32 @@ impl DiskManager {
 pub(super) struct Opening<'a> {
     pub manager: &'a DiskManager,
     pub attachment: Attachment,
+    pub keys: DiskKeys,
     /// Is replaced if it has another manifest than the head.
     pub prefetch: Option<WakePrefetch>,
 }
 
 impl Opening<'_> {
-    pub fn start_prefetch(manager: &DiskManager, disk_id: DiskId, manifest: &ManifestRef) -> WakePrefetch {
-        WakePrefetch::start(&manager.prefetcher, disk_id, Manifest::new(manifest.clone()), Admission::Queued)
+    pub fn start_prefetch(
+        manager: &DiskManager,
+        disk_id: DiskId,
+        keys: &DiskKeys,
+        manifest: &ManifestRef,
+    ) -> WakePrefetch {
+        WakePrefetch::start(
+            &manager.prefetcher,
+            disk_id,
+            keys.clone(),
+            Manifest::new(manifest.clone()),
+            Admission::Queued,
+        )
     }
 
     /// Replaces `current` by `head` with this host as its holder. Returns the open disk unless the swap has conflicted.
     pub async fn swap_head(self, current: &StoredHead, mut head: Head) -> Result<(HeadWrite, Option<Arc<Disk>>)> {
-        let Self { manager, attachment, prefetch } = self;
+        let Self { manager, attachment, keys, prefetch } = self;
         let prefetch = prefetch.filter(|prefetch| prefetch.manifest.reference == head.manifest);
-        let prefetch = prefetch.unwrap_or_else(|| Self::start_prefetch(manager, head.id, &head.manifest));
+        let prefetch = prefetch.unwrap_or_else(|| Self::start_prefetch(manager, head.id, &keys, &head.manifest));
         let log = manager.logs.wait_for_active().await;
         let holder = log.allocate_holder();
         protocol::head::wake_disk(&mut head, holder.clone(), attachment);
@@ -253,7 +267,8 @@ impl Wake<'_> {
         if self.progress.is_release_confirmed(&head) {
             protocol::head::confirm_release(&mut head);
         }
-        let (write, disk) = Opening { manager, attachment, prefetch: None }.swap_head(stored, head).await?;
+        let keys = manager.packs.keys.load_disk_keys(&head).await?;
+        let (write, disk) = Opening { manager, attachment, keys, prefetch: None }.swap_head(stored, head).await?;
         if let HeadWrite::Conflict(current) = write {
             let is_followed = current.head.epoch > stored.head.epoch + 1 && (is_read || current.may_follow_own_swap);
             self.may_have_landed |= is_followed || current.head.wake_nonce == attachment.wake_nonce;

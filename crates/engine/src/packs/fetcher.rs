@@ -12,16 +12,17 @@ use az::StrictAs;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use wakedisk_cache::{Cache, FrameKey, Lookup};
+use wakedisk_cache::{Cache, FrameKey, Lookup, NewFrame};
 use wakedisk_format::{BLOCK_SIZE, BlockMask, CHUNK_SIZE, Fragment, Location, keys};
 use wakedisk_store::{Environment, Pool, Requester};
 
 use self::cache_jobs::{CacheJobs, STALL_THRESHOLD};
 use super::in_flight::{ClaimedRange, EntryData, InFlight, Source};
-use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry, has_intact_entries};
+use super::reader::{MAX_GAP_BYTES, PackReader, coalesce_ranges, decode_entry, decode_frame, has_intact_entries};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::{MAX_HEDGED_BYTES, is_urgent};
+use crate::tenants::{DecodedFrame, DiskKeys};
 use crate::util::memory::MemoryPool;
 
 /// Decoding this many frames takes about as long as handing them to another thread.
@@ -53,7 +54,16 @@ pub(crate) enum Form {
 }
 
 /// Frames with their data, as the cache takes them.
-pub(crate) type Frames = Vec<(FrameKey, Vec<Bytes>)>;
+pub(crate) type Frames = Vec<NewFrame>;
+
+/// For the cache. An entry as it is stored has its own encryption, if it needs any.
+fn describe_stored_entry(key: FrameKey, entry: Bytes) -> NewFrame {
+    NewFrame { key, parts: vec![entry], cipher: None }
+}
+
+fn describe_decoded_frame(location: Location, DecodedFrame { data, cipher }: DecodedFrame) -> NewFrame {
+    NewFrame { key: get_frame_key(location), parts: vec![data], cipher }
+}
 
 pub(crate) fn get_frame_key(location: Location) -> FrameKey {
     let position = location.pack.position;
@@ -86,15 +96,16 @@ fn pad_entry(location: Location, bytes: &[u8]) -> Bytes {
 
 /// Returns the frames at `locations` that `read_frame` finds in encoded form, unless they are damaged.
 fn decode_frames(
+    keys: &DiskKeys,
     locations: &BTreeSet<Location>,
     read_frame: impl Fn(&FrameKey, &mut [u8]) -> bool,
-) -> BTreeMap<Location, Bytes> {
-    let decode_frame = |&location: &Location| {
+) -> BTreeMap<Location, DecodedFrame> {
+    let read_and_decode = |&location: &Location| {
         let mut encoded = vec![0; get_padded_length(location)];
         read_frame(&get_encoded_key(location), &mut encoded).then_some(())?;
-        Some((location, decode_entry(location, &encoded).ok()?))
+        Some((location, decode_frame(keys, location, &encoded).ok()?))
     };
-    locations.iter().filter_map(decode_frame).collect()
+    locations.iter().filter_map(read_and_decode).collect()
 }
 
 fn read_page(location: Location, read: impl FnOnce(&FrameKey, &mut [u8]) -> bool) -> Option<Bytes> {
@@ -103,12 +114,17 @@ fn read_page(location: Location, read: impl FnOnce(&FrameKey, &mut [u8]) -> bool
 }
 
 fn count_frame_bytes(frames: &Frames) -> usize {
-    frames.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum()
+    frames.iter().flat_map(|frame| &frame.parts).map(Bytes::len).sum()
 }
 
 /// Hands the entries in `bytes`, which start at the first entry of `range`, to their waiters. Returns them for the cache,
 /// in `form`, together with `range`, which the caller keeps until they are there.
-fn complete_range(range: ClaimedRange, bytes: Option<Bytes>, form: Form) -> (Frames, ClaimedRange) {
+fn complete_range(
+    disk_keys: &DiskKeys,
+    range: ClaimedRange,
+    bytes: Option<Bytes>,
+    form: Form,
+) -> (Frames, ClaimedRange) {
     let (key, start) = (keys::format_pack_key(range.get_pack()), range.entries[0].0.offset);
     let mut frames = Frames::new();
     // A request that has overtaken this one also caches its entries.
@@ -120,21 +136,25 @@ fn complete_range(range: ClaimedRange, bytes: Option<Bytes>, form: Form) -> (Fra
                 if form == Form::Encoded && get_padded_length(*location) < CHUNK_SIZE.strict_as::<usize>() =>
             {
                 let encoded = pad_entry(*location, &encoded);
-                frames.push((get_encoded_key(*location), vec![encoded.clone()]));
+                frames.push(describe_stored_entry(get_encoded_key(*location), encoded.clone()));
                 Ok(EntryData::Encoded(encoded))
             }
             Some(encoded) if form == Form::Page => {
                 // A slice would keep the gaps between the entries in memory.
                 let entry = Bytes::copy_from_slice(&encoded[..encoded.len().min(location.length as usize)]);
                 decode_entry(*location, &entry).map(|_| {
-                    frames.push((get_frame_key(*location), vec![entry.clone()]));
+                    frames.push(describe_stored_entry(get_frame_key(*location), entry.clone()));
                     EntryData::Encoded(entry)
                 })
             }
-            Some(encoded) => decode_entry(*location, &encoded).map(|data| {
-                frames.push((get_frame_key(*location), vec![data.clone()]));
-                EntryData::Decoded(data)
-            }),
+            Some(encoded) => match decode_frame(disk_keys, *location, &encoded) {
+                // A waiter may have the key by the time that it decodes the frame.
+                Err(EngineError::KeyUnavailable(_)) => Ok(EntryData::Encoded(pad_entry(*location, &encoded))),
+                result => result.map(|frame| {
+                    frames.push(describe_decoded_frame(*location, frame.clone()));
+                    EntryData::Decoded(frame.data)
+                }),
+            },
         };
         drop(cell.set(Some(entry)));
     }
@@ -212,7 +232,7 @@ impl Fetcher {
 
     /// Returns the pages at `locations` as they are stored, in the same order.
     pub async fn fetch_pages(self: &Arc<Self>, requester: Requester, locations: &[Location]) -> Result<Vec<Bytes>> {
-        self.fetch_with_neighbors(requester, EntryKind::Page, locations, &[]).await
+        self.fetch_with_neighbors(requester, &DiskKeys::PLAINTEXT, EntryKind::Page, locations, &[]).await
     }
 
     /// Like [`Self::fetch_pages`], but from the local cache.
@@ -241,7 +261,8 @@ impl Fetcher {
 
     /// Starts writing `pages`, as they are stored, to the cache.
     pub fn spawn_page_insert(self: &Arc<Self>, owner: u128, pages: Vec<(Location, Bytes)>) {
-        let pages = pages.into_iter().map(|(location, entry)| (get_frame_key(location), vec![entry])).collect();
+        let pages =
+            pages.into_iter().map(|(location, entry)| describe_stored_entry(get_frame_key(location), entry)).collect();
         let fetcher = self.clone();
         self.environment.spawn(async move { fetcher.insert_entries(owner, EntryKind::Page, pages).await });
     }
@@ -251,6 +272,7 @@ impl Fetcher {
     pub async fn fetch_with_neighbors(
         self: &Arc<Self>,
         requester: Requester,
+        keys: &DiskKeys,
         kind: EntryKind,
         locations: &[Location],
         neighbors: &[Location],
@@ -280,7 +302,14 @@ impl Fetcher {
                 let needed_entries = entries.iter().filter(|(location, _)| needed.contains(location));
                 let needed_bytes = needed_entries.map(|(location, _)| u64::from(location.length)).sum();
                 let range = self.in_flight.guard_range(entries);
-                self.environment.spawn(self.clone().fetch_range(requester, kind, range, needed_bytes, is_hedged));
+                self.environment.spawn(self.clone().fetch_range(
+                    requester,
+                    keys.clone(),
+                    kind,
+                    range,
+                    needed_bytes,
+                    is_hedged,
+                ));
             }
             let mut entries = Vec::with_capacity(cells.len());
             for (location, cell) in locations.iter().zip(cells) {
@@ -288,7 +317,7 @@ impl Fetcher {
                 entries.push(match entry.clone()? {
                     EntryData::Decoded(data) => data,
                     EntryData::Encoded(encoded) if kind == EntryKind::Page => encoded,
-                    EntryData::Encoded(encoded) => decode_entry(*location, &encoded)?,
+                    EntryData::Encoded(encoded) => decode_frame(keys, *location, &encoded)?.data,
                 });
             }
             return Ok(entries);
@@ -296,13 +325,20 @@ impl Fetcher {
     }
 
     /// Requests the missing frames of `fragments`, which a guest is about to read, if the budget has copies for them.
-    pub fn start_hedged_fetch(self: &Arc<Self>, requester: Requester, fragments: &[Fragment]) {
+    pub fn start_hedged_fetch(self: &Arc<Self>, requester: Requester, keys: &DiskKeys, fragments: &[Fragment]) {
         let locations = fragments.iter().map(|fragment| fragment.location);
         let missing = Vec::from_iter(locations.filter(|location| self.is_missing(*location)));
         if self.reader.hedges.may_overtake_prefetch() {
             for entries in coalesce_ranges(self.in_flight.claim_entries(&missing, &Source::Demand, false).1) {
                 let range = self.in_flight.guard_range(entries);
-                self.environment.spawn(self.clone().fetch_range(requester, EntryKind::Frame, range, 0, true));
+                self.environment.spawn(self.clone().fetch_range(
+                    requester,
+                    keys.clone(),
+                    EntryKind::Frame,
+                    range,
+                    0,
+                    true,
+                ));
             }
         }
     }
@@ -311,6 +347,7 @@ impl Fetcher {
     async fn fetch_range(
         self: Arc<Self>,
         requester: Requester,
+        keys: DiskKeys,
         kind: EntryKind,
         range: ClaimedRange,
         needed_bytes: u64,
@@ -339,9 +376,9 @@ impl Fetcher {
         let bytes = self.reader.read_span(requester, &range.entries, copy_count).await;
         let (frames, _range) = match form {
             Form::Decoded | Form::Page => {
-                self.environment.run_blocking(move || complete_range(range, bytes, form)).await
+                self.environment.run_blocking(move || complete_range(&keys, range, bytes, form)).await
             }
-            Form::Encoded => complete_range(range, bytes, form),
+            Form::Encoded => complete_range(&keys, range, bytes, form),
         };
         drop(reservation);
         self.insert_entries(requester.owner, kind, frames).await;
@@ -351,11 +388,13 @@ impl Fetcher {
     /// any entry is damaged.
     pub async fn complete_prefetch(
         &self,
+        keys: DiskKeys,
         range: ClaimedRange,
         bytes: Bytes,
         form: Form,
     ) -> Option<(Frames, ClaimedRange)> {
-        let job = move || has_intact_entries(&range.entries, &bytes).then(|| complete_range(range, Some(bytes), form));
+        let job =
+            move || has_intact_entries(&range.entries, &bytes).then(|| complete_range(&keys, range, Some(bytes), form));
         self.environment.run_job(Pool::Background, job).await
     }
 
@@ -363,25 +402,27 @@ impl Fetcher {
     pub async fn decode_cached_frames(
         self: &Arc<Self>,
         owner: u128,
+        keys: &DiskKeys,
         locations: &[Location],
     ) -> BTreeMap<Location, Bytes> {
         let is_cached = |location: &Location| self.cache.contains(&get_encoded_key(*location));
         let mut locations: BTreeSet<Location> = locations.iter().copied().filter(is_cached).collect();
         let mut decoded = BTreeMap::new();
         if locations.len() <= MAX_INLINE_DECODE_COUNT {
-            decoded = decode_frames(&locations, |key, buffer| self.cache.try_read(key, 0, buffer) == Lookup::Hit);
+            decoded = decode_frames(keys, &locations, |key, buffer| self.cache.try_read(key, 0, buffer) == Lookup::Hit);
             locations.retain(|location| !decoded.contains_key(location));
         }
         if !locations.is_empty() {
-            let job = move |cache: &Cache| decode_frames(&locations, |key, buffer| cache.read(key, 0, buffer));
+            let keys = keys.clone();
+            let job = move |cache: &Cache| decode_frames(&keys, &locations, |key, buffer| cache.read(key, 0, buffer));
             decoded.extend(self.read_cache(job).await.unwrap_or_default());
         }
         if !decoded.is_empty() && self.environment.generate_random().is_multiple_of(MEAN_DECODE_COUNT) {
             let frames =
-                decoded.iter().map(|(location, data)| (get_frame_key(*location), vec![data.clone()])).collect();
+                decoded.iter().map(|(location, frame)| describe_decoded_frame(*location, frame.clone())).collect();
             self.spawn_insert(owner, frames);
         }
-        decoded
+        decoded.into_iter().map(|(location, frame)| (location, frame.data)).collect()
     }
 
     /// Starts [`Self::insert_frames`] without waiting for it.
@@ -409,9 +450,9 @@ impl Fetcher {
                 for insert in std::iter::from_fn(|| queue.lock().pop_front()).take(insert_count) {
                     let QueuedInsert { owner, kind, frames, .. } = &insert;
                     match kind {
-                        EntryKind::Frame => cache.insert(*owner, frames),
+                        EntryKind::Frame => cache.insert_frames(*owner, false, frames),
                         EntryKind::Page => {
-                            frames.iter().for_each(|(key, parts)| cache.insert_page(*owner, key, &parts[0]))
+                            frames.iter().for_each(|page| cache.insert_page(*owner, &page.key, &page.parts[0]))
                         }
                     }
                 }
@@ -425,7 +466,7 @@ impl Fetcher {
     pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
         if !frames.is_empty() {
             let cache = self.cache.clone();
-            self.prefetch_writes.run_job(&self.environment, move || cache.insert_prefetched(owner, &frames)).await;
+            self.prefetch_writes.run_job(&self.environment, move || cache.insert_frames(owner, true, &frames)).await;
         }
     }
 

@@ -24,6 +24,7 @@ use self::inventory::{Inventory, InventoryRegistry, add_to_inventory};
 use self::page_cache::PageCache;
 use self::reader::PackReader;
 use crate::config::EngineConfig;
+use crate::tenants::KeyProvider;
 use crate::util::memory::MemoryBudget;
 
 /// Bounds the memory of background merges: each holds one batch of a scan and one pack.
@@ -34,6 +35,7 @@ pub(crate) struct PackStore {
     pub reader: Arc<PackReader>,
     pub fetcher: Arc<Fetcher>,
     pub pages: PageCache,
+    pub keys: Arc<KeyProvider>,
     /// The packs of each awake disk that GC has registered.
     pub inventories: InventoryRegistry,
     pub background_merges: Semaphore,
@@ -44,7 +46,7 @@ pub(crate) struct PackStore {
 }
 
 impl PackStore {
-    pub fn new(config: Arc<EngineConfig>, reader: PackReader, cache: Arc<Cache>) -> Arc<Self> {
+    pub fn new(config: Arc<EngineConfig>, reader: PackReader, cache: Arc<Cache>, keys: Arc<KeyProvider>) -> Arc<Self> {
         let (environment, store, memory) = (reader.environment.clone(), reader.store.clone(), reader.memory.clone());
         let reader = Arc::new(reader);
         let fetcher = Arc::new(Fetcher::new(&config, reader.clone(), cache, environment.clone()));
@@ -53,6 +55,7 @@ impl PackStore {
             reader,
             fetcher,
             pages,
+            keys,
             inventories: InventoryRegistry::default(),
             background_merges: Semaphore::new(MAX_BACKGROUND_MERGE_COUNT),
             config,

@@ -12,6 +12,7 @@ use wakedisk_store::{Environment, Requester, Store};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
+use crate::tenants::{DecodedFrame, DiskKeys};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
 use crate::util::reread::read_until_confirmed;
 
@@ -140,16 +141,22 @@ pub(crate) fn describe_entry_error(location: Location, error: FormatError) -> En
     EngineError::from_format_error(&entry, error)
 }
 
+/// For a page.
 pub(crate) fn decode_entry(location: Location, entry: &[u8]) -> Result<Bytes> {
     decode_pack_entry(location, entry).map_err(|error| describe_entry_error(location, error))
 }
 
+pub(crate) fn decode_frame(keys: &DiskKeys, location: Location, entry: &[u8]) -> Result<DecodedFrame> {
+    keys.decode_frame(location, entry).map_err(|error| describe_entry_error(location, error))
+}
+
 /// Returns the live blocks of `fragment`, each with its index within the chunk.
 pub(crate) fn decode_live_blocks(
+    keys: &DiskKeys,
     fragment: Fragment,
     entry: &[u8],
 ) -> Result<impl Iterator<Item = (u32, Bytes)> + use<>> {
-    let (frame, masks) = (decode_entry(fragment.location, entry)?, fragment.masks);
+    let (frame, masks) = (decode_frame(keys, fragment.location, entry)?.data, fragment.masks);
     if frame.len() != masks.stored.count_ones() as usize * BLOCK_SIZE || masks.live & !masks.stored != 0 {
         return Err(describe_entry_error(
             fragment.location,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use az::StrictAs;
 use bytes::Bytes;
+use wakedisk_cache::NewFrame;
 use wakedisk_format::{Fragment, Location, Masks, PackBuilder, PackId, PackPosition, RunRef};
 use wakedisk_store::Requester;
 
@@ -16,6 +17,7 @@ use super::reader::{decode_live_blocks, describe_entry_error};
 use super::writer::PackWriter;
 use crate::bucket::StoredHead;
 use crate::error::Result;
+use crate::tenants::DiskKeys;
 use crate::util::batches::split_batches;
 
 /// The memory that tracks one moved fragment until it is published.
@@ -56,12 +58,14 @@ pub(crate) struct MovedFragment {
 /// decompressing them. With `writer.is_cached`, frames that are in the local cache stay there under their new keys.
 pub(crate) async fn move_fragments(
     writer: PackWriter<'_>,
+    keys: &DiskKeys,
     pack: PackId,
     fragments: Vec<(u32, Fragment)>,
 ) -> Result<Vec<MovedFragment>> {
-    let PackStore { config, memory, .. } = writer.packs;
+    let PackStore { config, memory, environment, .. } = writer.packs;
     let live_bytes: u64 = fragments.iter().map(|(_, fragment)| fragment.get_live_bytes()).sum();
-    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes.strict_as::<usize>());
+    let mut builder = PackBuilder::new(pack, config.pack_codec, live_bytes.strict_as::<usize>())
+        .with_cipher(keys.create_cipher(&**environment));
     let mut moved = Vec::with_capacity(fragments.len());
     let get_frame_size = |(_, fragment): &(u32, Fragment)| u64::from(fragment.location.length);
     for batch in split_batches(&fragments, config.pack_size, get_frame_size) {
@@ -69,7 +73,7 @@ pub(crate) async fn move_fragments(
         let batch_size: u64 = batch.iter().map(get_frame_size).sum();
         let _reservation =
             memory.charge(builder.get_size() + 2 * batch_size + fragments.len() as u64 * FRAGMENT_OVERHEAD);
-        (builder, moved) = copy_fragments(writer, batch.to_vec(), builder, moved).await?;
+        (builder, moved) = copy_fragments(writer, keys.clone(), batch.to_vec(), builder, moved).await?;
     }
     writer.upload_pack(builder).await;
     Ok(moved)
@@ -78,6 +82,7 @@ pub(crate) async fn move_fragments(
 /// Appends the live blocks of `fragments` to `builder`, and their new locations to `moved`.
 async fn copy_fragments(
     writer: PackWriter<'_>,
+    keys: DiskKeys,
     fragments: Vec<(u32, Fragment)>,
     mut builder: PackBuilder,
     mut moved: Vec<MovedFragment>,
@@ -92,15 +97,21 @@ async fn copy_fragments(
             let (source, live) = (old.location, old.masks.live);
             let is_cached = is_cached && fetcher.is_cached(source);
             let blocks: Vec<Bytes> = match is_cached || live != old.masks.stored {
-                true => decode_live_blocks(old, &entry)?.map(|(_, data)| data).collect(),
+                true => decode_live_blocks(&keys, old, &entry)?.map(|(_, data)| data).collect(),
                 false => Vec::new(),
             };
             let location = match live == old.masks.stored {
-                true => builder.copy_entry(source, &entry).map_err(|error| describe_entry_error(source, error))?,
+                true => builder
+                    .copy_frame(source, &entry, keys.select_frame_key(source, &entry).as_deref())
+                    .map_err(|error| describe_entry_error(source, error))?,
                 false => builder.append_frame(&blocks.concat()),
             };
             if is_cached {
-                frames.push((get_frame_key(location), blocks));
+                frames.push(NewFrame {
+                    key: get_frame_key(location),
+                    parts: blocks,
+                    cipher: keys.get_local_cipher().cloned(),
+                });
             }
             moved.push(MovedFragment {
                 chunk,

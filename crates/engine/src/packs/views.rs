@@ -14,6 +14,7 @@ use wakedisk_store::Requester;
 use super::fetcher::{EntryKind, Fetcher, get_frame_key};
 use super::layer::{ChunkView, get_chunk_blocks};
 use crate::error::{EngineError, Result};
+use crate::tenants::DiskKeys;
 use crate::util::batches::split_batches;
 use crate::util::memory::MemoryPool;
 
@@ -36,6 +37,7 @@ struct Run {
 /// `output_start`. Returns the remaining runs, each with the cache's answer. Holes are left untouched.
 fn copy_available_blocks(
     cache: &Cache,
+    keys: &DiskKeys,
     view: &ChunkView,
     first_block: u64,
     output: &mut [u8],
@@ -61,7 +63,12 @@ fn copy_available_blocks(
                 frame_position: fragment.get_frame_position(block_offset),
                 output: get_output_range(get_chunk_blocks(view.chunk).start + u64::from(block_offset), block_count),
             };
-            match cache.try_read(&get_frame_key(run.location), run.frame_position, &mut output[run.output.clone()]) {
+            match cache.try_read_with(
+                keys.get_local_ciphers(),
+                &get_frame_key(run.location),
+                run.frame_position,
+                &mut output[run.output.clone()],
+            ) {
                 Lookup::Hit => {}
                 lookup => remaining_runs.push((run, lookup)),
             }
@@ -71,11 +78,17 @@ fn copy_available_blocks(
 }
 
 /// Fills `output`, which holds exactly the view's blocks from `first_block`, if that needs no waiting.
-pub(crate) fn try_read_view(cache: &Cache, view: &ChunkView, first_block: u64, output: &mut [u8]) -> bool {
+pub(crate) fn try_read_view(
+    cache: &Cache,
+    keys: &DiskKeys,
+    view: &ChunkView,
+    first_block: u64,
+    output: &mut [u8],
+) -> bool {
     if view.get_allocated_mask().count_ones() as usize * BLOCK_SIZE != output.len() {
         output.fill(0);
     }
-    copy_available_blocks(cache, view, first_block, output, 0).is_empty()
+    copy_available_blocks(cache, keys, view, first_block, output, 0).is_empty()
 }
 
 /// Copies to `output` the runs whose frames are in `frames`, and returns the others.
@@ -102,6 +115,7 @@ impl Fetcher {
     pub async fn read_views(
         self: &Arc<Self>,
         requester: Requester,
+        keys: &DiskKeys,
         views: &[(&ChunkView, Range<u64>)],
         neighbors: &[Location],
     ) -> Result<Vec<u8>> {
@@ -109,19 +123,21 @@ impl Fetcher {
         let mut output = vec![0; views.iter().map(|(_, blocks)| get_byte_count(blocks)).sum()];
         let (mut missing_runs, mut slow_runs, mut output_start) = (Vec::new(), Vec::new(), 0);
         for (view, blocks) in views {
-            for (run, lookup) in copy_available_blocks(self.cache(), view, blocks.start, &mut output, output_start) {
+            for (run, lookup) in
+                copy_available_blocks(self.cache(), keys, view, blocks.start, &mut output, output_start)
+            {
                 if matches!(lookup, Lookup::WouldBlock) { &mut slow_runs } else { &mut missing_runs }.push(run);
             }
             output_start += get_byte_count(blocks);
         }
         if !slow_runs.is_empty() {
-            missing_runs.extend(self.read_slow_runs(slow_runs, &mut output).await);
+            missing_runs.extend(self.read_slow_runs(keys.clone(), slow_runs, &mut output).await);
         }
         missing_runs.sort_by_key(|run| run.location);
         let runs_by_frame: Vec<&[Run]> = missing_runs.chunk_by(|left, right| left.location == right.location).collect();
         for batch in split_batches(&runs_by_frame, FRAME_BATCH_SIZE, |runs| runs[0].frame_size) {
             let locations: Vec<Location> = batch.iter().map(|runs| runs[0].location).collect();
-            let cached = self.decode_cached_frames(requester.owner, &locations).await;
+            let cached = self.decode_cached_frames(requester.owner, keys, &locations).await;
             let uncached = copy_frames(batch, cached, &mut output)?;
 
             // The protocol server has admitted the read by its length, so only the amplification is reserved here.
@@ -131,19 +147,21 @@ impl Fetcher {
                 excess_bytes => Some(self.reader.memory.reserve(MemoryPool::FragmentedReads, excess_bytes).await),
             };
             let locations: Vec<Location> = uncached.iter().map(|runs| runs[0].location).collect();
-            let fetched = self.fetch_with_neighbors(requester, EntryKind::Frame, &locations, neighbors).await?;
+            let fetched = self.fetch_with_neighbors(requester, keys, EntryKind::Frame, &locations, neighbors).await?;
             copy_frames(&uncached, locations.into_iter().zip(fetched).collect(), &mut output)?;
         }
         Ok(output)
     }
 
     /// Reads runs from the cache device, and returns those that it did not have.
-    async fn read_slow_runs(&self, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
+    async fn read_slow_runs(&self, keys: DiskKeys, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
         let job_runs = runs.clone();
         let read_runs = move |cache: &Cache| -> Vec<Option<Vec<u8>>> {
             let read_run = |run: Run| {
                 let mut data = vec![0; run.output.len()];
-                cache.read(&get_frame_key(run.location), run.frame_position, &mut data).then_some(data)
+                cache
+                    .read_with(keys.get_local_ciphers(), &get_frame_key(run.location), run.frame_position, &mut data)
+                    .then_some(data)
             };
             job_runs.into_iter().map(read_run).collect()
         };

@@ -3,12 +3,14 @@
 use az::StrictAs;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, keys};
+use wakedisk_cache::NewFrame;
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, SectionCipher, keys};
 use wakedisk_store::Requester;
 
 use super::PackStore;
 use super::fetcher::{Frames, get_frame_key};
 use super::layer::{Layer, get_block_bit, get_chunk_index};
+use crate::tenants::DiskKeys;
 
 pub(crate) const MAX_CONCURRENT_PACKS: usize = 8;
 
@@ -22,10 +24,27 @@ pub(crate) struct PackWriter<'a> {
 
 impl PackWriter<'_> {
     /// Encodes `blocks`, which are in ascending order, as one frame per chunk.
-    pub async fn encode_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> (PackBuilder, Vec<(u32, Fragment)>) {
+    pub async fn encode_blocks(
+        self,
+        keys: &DiskKeys,
+        id: PackId,
+        blocks: Vec<(u64, Bytes)>,
+    ) -> (PackBuilder, Vec<(u32, Fragment)>) {
+        self.encode_with_cipher(keys, keys.create_cipher(&*self.packs.environment), id, blocks).await
+    }
+
+    /// Like [`Self::encode_blocks`]. `cipher` comes from `keys`, and equal arguments give equal bytes.
+    pub async fn encode_with_cipher(
+        self,
+        keys: &DiskKeys,
+        cipher: Option<SectionCipher>,
+        id: PackId,
+        blocks: Vec<(u64, Bytes)>,
+    ) -> (PackBuilder, Vec<(u32, Fragment)>) {
         let (codec, is_cached) = (self.packs.config.pack_codec, self.is_cached);
+        let local_cipher = keys.get_local_cipher().cloned();
         let encode = move || {
-            let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 32));
+            let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 64)).with_cipher(cipher);
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
             let mut raw = Vec::with_capacity(CHUNK_SIZE.strict_as::<usize>());
             for group in blocks.chunk_by(|left, right| get_chunk_index(left.0) == get_chunk_index(right.0)) {
@@ -36,7 +55,8 @@ impl PackWriter<'_> {
                 fragments.push((get_chunk_index(group[0].0), fragment));
                 if is_cached {
                     // A copy, so that a hung cache write cannot retain memory that guest writes wait for.
-                    frames.push((get_frame_key(fragment.location), vec![Bytes::copy_from_slice(&raw)]));
+                    let (key, parts) = (get_frame_key(fragment.location), vec![Bytes::copy_from_slice(&raw)]);
+                    frames.push(NewFrame { key, parts, cipher: local_cipher.clone() });
                 }
             }
             (builder, fragments, frames)
@@ -64,8 +84,8 @@ impl PackWriter<'_> {
     }
 
     /// Uploads `blocks` as one pack, and returns their fragments.
-    pub async fn upload_blocks(self, id: PackId, blocks: Vec<(u64, Bytes)>) -> Vec<(u32, Fragment)> {
-        let (builder, fragments) = self.encode_blocks(id, blocks).await;
+    pub async fn upload_blocks(self, keys: &DiskKeys, id: PackId, blocks: Vec<(u64, Bytes)>) -> Vec<(u32, Fragment)> {
+        let (builder, fragments) = self.encode_blocks(keys, id, blocks).await;
         self.upload_pack(builder).await;
         fragments
     }
@@ -90,13 +110,19 @@ impl PackWriter<'_> {
 
     /// Moves the layer's blocks from memory to packs. The last pack is returned unfinished, so that metadata can
     /// share its PUT: the returned layer must not be published before that pack is uploaded.
-    pub async fn store_layer(self, layer: &Layer, allocate_pack: impl Fn() -> PackId) -> (Layer, PackBuilder) {
+    pub async fn store_layer(
+        self,
+        keys: &DiskKeys,
+        layer: &Layer,
+        allocate_pack: impl Fn() -> PackId,
+    ) -> (Layer, PackBuilder) {
         let mut groups = self.split_into_packs(layer);
         let last_group = groups.pop().unwrap_or_default();
-        let uploads: Vec<_> = groups.into_iter().map(|group| self.upload_blocks(allocate_pack(), group)).collect();
+        let uploads: Vec<_> =
+            groups.into_iter().map(|group| self.upload_blocks(keys, allocate_pack(), group)).collect();
         let (fragments, (builder, last_fragments)) = futures::join!(
             stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).concat(),
-            self.encode_blocks(allocate_pack(), last_group)
+            self.encode_blocks(keys, allocate_pack(), last_group)
         );
         (layer.with_stored_blocks(fragments.into_iter().chain(last_fragments)), builder)
     }

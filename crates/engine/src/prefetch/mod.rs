@@ -28,6 +28,7 @@ use crate::packs::PackStore;
 use crate::packs::fetcher::Form;
 use crate::packs::in_flight::{ClaimedRange, Source};
 use crate::packs::reader::coalesce_ranges;
+use crate::tenants::DiskKeys;
 use crate::util::batches::split_batches;
 use crate::util::memory::MemoryPool;
 use crate::util::supervisor::Supervisor;
@@ -199,6 +200,7 @@ fn trim_extensions(range: &[(Location, Candidate)]) -> Option<&[(Location, Candi
 pub(crate) struct Plan {
     prefetcher: Arc<Prefetcher>,
     owner: u128,
+    keys: DiskKeys,
     form: Form,
     ranges: Vec<PlannedRange>,
 }
@@ -208,16 +210,18 @@ impl Plan {
     pub fn claim_frames(
         prefetcher: &Arc<Prefetcher>,
         owner: u128,
+        keys: &DiskKeys,
         fragments: impl Iterator<Item = Fragment>,
         purpose: Purpose,
     ) -> Self {
-        Self::claim_extended_frames(prefetcher, owner, fragments, Vec::new(), purpose)
+        Self::claim_extended_frames(prefetcher, owner, keys, fragments, Vec::new(), purpose)
     }
 
     /// Like [`Self::claim_frames`], and also claims those of `extensions` that need no further GET.
     pub fn claim_extended_frames(
         prefetcher: &Arc<Prefetcher>,
         owner: u128,
+        keys: &DiskKeys,
         fragments: impl Iterator<Item = Fragment>,
         extensions: Vec<Fragment>,
         purpose: Purpose,
@@ -260,7 +264,7 @@ impl Plan {
             Purpose::History if is_cache_constrained => Form::Encoded,
             Purpose::History | Purpose::Readahead => Form::Decoded,
         };
-        Self { prefetcher: prefetcher.clone(), owner, form, ranges }
+        Self { prefetcher: prefetcher.clone(), owner, keys: keys.clone(), form, ranges }
     }
 
     /// Returns the read-around credit that the plan uses. A region of an aged disk takes over 100 GETs of one block.
@@ -308,12 +312,13 @@ impl Plan {
             }
         };
         let (reader, fetcher) = (prefetcher.packs.reader.clone(), prefetcher.packs.fetcher.clone());
+        let keys = self.keys.clone();
         prefetcher.environment.spawn(async move {
             let PlannedRange { range, cache_owner, _charges, .. } = planned;
             // After a failure, the reads that wait for the range send their own requests.
             let Some(bytes) = reader.try_read_span(permit, &range.entries).await else { return };
             drop(window);
-            let Some((frames, _range)) = fetcher.complete_prefetch(range, bytes, form).await else { return };
+            let Some((frames, _range)) = fetcher.complete_prefetch(keys, range, bytes, form).await else { return };
             drop(reservation);
             match memory {
                 Some(_memory) => fetcher.insert_reserved_frames(cache_owner, frames).await,

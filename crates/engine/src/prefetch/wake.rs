@@ -14,6 +14,7 @@ use crate::pacing::wakes::PERMIT_TIMEOUT;
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::packs::page_cache::CacheMode;
+use crate::tenants::DiskKeys;
 
 /// The cache owner of pages whose disk may never be opened here.
 const PRELOAD_OWNER: u128 = u128::MAX - 2;
@@ -28,6 +29,7 @@ pub(crate) enum Admission {
 
 pub(crate) struct WakePrefetch {
     pub manifest: Arc<Manifest>,
+    pub keys: DiskKeys,
     /// Receives the history once its frames are claimed. It is empty if the disk has none that is readable.
     pub history: oneshot::Receiver<Arc<AccessHistory>>,
     /// Signals that no history is waiting for admission.
@@ -37,7 +39,13 @@ pub(crate) struct WakePrefetch {
 }
 
 impl WakePrefetch {
-    pub fn start(prefetcher: &Arc<Prefetcher>, disk_id: DiskId, manifest: Arc<Manifest>, admission: Admission) -> Self {
+    pub fn start(
+        prefetcher: &Arc<Prefetcher>,
+        disk_id: DiskId,
+        keys: DiskKeys,
+        manifest: Arc<Manifest>,
+        admission: Admission,
+    ) -> Self {
         prefetcher.packs.reader.hedges.add_start_credit();
         let (sender, history) = oneshot::channel();
         let (admitted, cancellation) = (CancellationToken::new(), CancellationToken::new());
@@ -46,7 +54,13 @@ impl WakePrefetch {
         let requester = Requester { class: Class::DemandRead, owner: disk_id.into() };
         let location = manifest.reference.history.filter(|_| prefetcher.limits.recorded_chunk_count > 0);
         let (loader, queued) = (
-            Loader { prefetcher: prefetcher.clone(), manifest: manifest.clone(), requester, admission },
+            Loader {
+                prefetcher: prefetcher.clone(),
+                manifest: manifest.clone(),
+                keys: keys.clone(),
+                requester,
+                admission,
+            },
             admitted.clone().drop_guard(),
         );
         prefetcher.supervisor.spawn_task("wake prefetch", async move {
@@ -61,7 +75,7 @@ impl WakePrefetch {
             };
             cancellation.run_until_cancelled(prefetch).await;
         });
-        Self { manifest, history, admitted, guard }
+        Self { manifest, keys, history, admitted, guard }
     }
 }
 
@@ -86,6 +100,7 @@ pub(crate) fn preload_index(prefetcher: &Arc<Prefetcher>, reference: &ManifestRe
 struct Loader {
     prefetcher: Arc<Prefetcher>,
     manifest: Arc<Manifest>,
+    keys: DiskKeys,
     requester: Requester,
     admission: Admission,
 }
@@ -135,9 +150,9 @@ impl Loader {
         // After an error, the views that remain unresolved have no frames.
         drop(self.manifest.resolve_views(&self.prefetcher.packs.pages, self.requester, &mut views).await);
         if let Some(view) = views.first() {
-            self.prefetcher.packs.fetcher.start_hedged_fetch(self.requester, &view.fragments);
+            self.prefetcher.packs.fetcher.start_hedged_fetch(self.requester, &self.keys, &view.fragments);
         }
         let fragments = views.into_iter().flat_map(|view| view.fragments);
-        Plan::claim_frames(&self.prefetcher, self.requester.owner, fragments, Purpose::History)
+        Plan::claim_frames(&self.prefetcher, self.requester.owner, &self.keys, fragments, Purpose::History)
     }
 }

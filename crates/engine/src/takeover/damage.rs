@@ -82,11 +82,22 @@ pub(super) async fn release_repaired_disks(
 impl Recoverer {
     /// Runs a takeover of `log_id` for `goal`, with requests that are all sent after this call.
     pub async fn run_new_takeover(self: &Arc<Self>, log_id: LogId, goal: Goal) -> Result<()> {
+        self.start_new_takeover(log_id, goal).await.wait_for_result().await.map(drop)
+    }
+
+    /// Like [`Self::run_new_takeover`] for [`Goal::Repair`], but also fails if it has lacked a key of the disk `key`.
+    pub async fn repair_disk(self: &Arc<Self>, log_id: LogId, key: &DiskKey) -> Result<()> {
+        let takeover = self.start_new_takeover(log_id, Goal::Repair).await;
+        let result = takeover.wait_for_result().await;
+        takeover.check_disk_keys(key).and(result).map(drop)
+    }
+
+    async fn start_new_takeover(self: &Arc<Self>, log_id: LogId, goal: Goal) -> Arc<Takeover> {
         let earlier = self.recoveries.running.lock().get(&(log_id, goal)).cloned();
         if let Some(earlier) = earlier {
             drop(earlier.wait_for_result().await);
         }
-        self.start_takeover(TakeoverRequest::new(log_id, goal)).wait_for_result().await.map(drop)
+        self.start_takeover(TakeoverRequest::new(log_id, goal))
     }
 
     /// Tries each unfinished takeover of `host_name` again, and abandons its log if that is unreadable. Returns the disks

@@ -18,6 +18,7 @@ use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::peers::Peer;
+use super::record_keys::{DiskTenants, RecordKeys};
 use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_read_unit, split_into_sequences};
 use super::servers::connect_groups;
 use super::source::LogSources;
@@ -27,6 +28,8 @@ use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
 const REQUEST_CONTEXT: &str = "repack request 3";
+/// The same request followed by its [`DiskTenants`], if there are any.
+const TENANT_REQUEST_CONTEXT: &str = "repack request 4";
 const RESPONSE_CONTEXT: &str = "repack response 1";
 
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.
@@ -139,7 +142,7 @@ pub(super) async fn repack_records(
         if index >= delegated_count || shares.len() == 1 {
             return repack_locally().await;
         }
-        let mut request = std::pin::pin!(request_repack(recoverer, &peers[index % peers.len()], share));
+        let mut request = std::pin::pin!(request_repack(repacker, &peers[index % peers.len()], share));
         match tokio::time::timeout(PEER_HEDGE_DELAY, &mut request).await {
             Ok(Some(repacked)) => repacked,
             Ok(None) => repack_locally().await,
@@ -154,8 +157,17 @@ pub(super) async fn repack_records(
 }
 
 /// Returns `None` unless the peer has repacked the whole share into this host's store.
-async fn request_repack(recoverer: &Recoverer, peer: &Peer, share: &RepackShare) -> Option<RepackedRecords> {
-    let response = recoverer.peers.request_repack(peer, encode_peer_message(REQUEST_CONTEXT, share)).await?;
+async fn request_repack(
+    Repacker { recoverer, keys, .. }: Repacker<'_>,
+    peer: &Peer,
+    share: &RepackShare,
+) -> Option<RepackedRecords> {
+    let tenants = keys.select_tenants(share.records.iter().map(|record| record.id.disk_id));
+    let request = match tenants.is_empty() {
+        true => encode_peer_message(REQUEST_CONTEXT, share),
+        false => encode_peer_message(TENANT_REQUEST_CONTEXT, &(share, tenants)),
+    };
+    let response = recoverer.peers.request_repack(peer, request).await?;
     let repacked: RepackedRecords = decode_peer_message(RESPONSE_CONTEXT, &response).ok()?;
     (repacked.len() == share.records.len() && are_packs_stored(recoverer, peer, &repacked).await).then_some(repacked)
 }
@@ -195,7 +207,9 @@ impl Recoverer {
         let _permit = self.recoveries.peer_shares.try_acquire().map_err(|_| {
             EngineError::Conflict(format!("this host is at its limit of {MAX_SHARES_PER_PEER} concurrent shares"))
         })?;
-        let share: RepackShare = decode_peer_message(REQUEST_CONTEXT, request)
+        let (share, tenants): (RepackShare, _) = decode_peer_message(REQUEST_CONTEXT, request)
+            .map(|share| (share, DiskTenants::new()))
+            .or_else(|_| decode_peer_message(TENANT_REQUEST_CONTEXT, request))
             .map_err(|error| EngineError::InvalidArgument(format!("invalid repack request: {error}")))?;
         // Requests to log stores and log servers carry this host's credentials, so only the main bucket may name one.
         let mut server_groups = Vec::new();
@@ -208,8 +222,10 @@ impl Recoverer {
             server_groups = connect_groups(self, share.log_id, &descriptor);
         }
         let sources = &LogSources::new(self, share.log_id, &share.log_stores, server_groups, None);
-        let uploads = &PackUploads::new(None);
-        let results = share.repack(Repacker { recoverer: self, sources, uploads }).await;
+        let (keys, uploads) = (&Arc::<RecordKeys>::default(), &PackUploads::new(None));
+        join_all(tenants.iter().map(|(disk_id, tenant)| keys.load_keys(&self.packs.keys, *disk_id, Some(tenant))))
+            .await;
+        let results = share.repack(Repacker { recoverer: self, sources, keys, uploads }).await;
         let repacked = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         for disk_id in BTreeSet::from_iter(repacked.iter().map(|(id, _)| id.disk_id)) {
             uploads.wait_for_disk(disk_id).await?;

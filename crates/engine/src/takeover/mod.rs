@@ -18,6 +18,7 @@ mod passes;
 mod peers;
 mod progress;
 mod quorum;
+mod record_keys;
 mod records;
 mod release;
 mod repack;

@@ -46,6 +46,8 @@ pub(crate) struct Takeover {
     stall_cause: watch::Sender<Weak<EngineError>>,
     /// Lets a wake proceed before the other disks of the log are released.
     released_disks: Mutex<BTreeMap<DiskKey, Arc<SetOnce<StoredHead>>>>,
+    /// The disks whose records lack a key. Rule `ReportMissingKey`.
+    key_failures: Mutex<BTreeMap<DiskKey, EngineError>>,
     pub(super) result: SetOnce<Result<LogDescriptor>>,
 }
 
@@ -63,6 +65,7 @@ impl Takeover {
             copied_at: Arc::new(Mutex::new(Instant::now())),
             stall_cause: watch::Sender::default(),
             released_disks: Mutex::default(),
+            key_failures: Mutex::default(),
             result: SetOnce::new(),
         }
     }
@@ -131,6 +134,17 @@ impl Takeover {
         if self.get_release(&stored.key).set(stored).is_ok() {
             self.record_progress();
         }
+    }
+
+    pub(super) fn record_disk_failure(&self, key: &DiskKey, error: &EngineError) {
+        if let EngineError::KeyUnavailable(_) = error {
+            self.key_failures.lock().insert(key.clone(), error.clone());
+        }
+    }
+
+    /// Fails if this takeover has lacked a key of the disk `key`, so that its failure is no evidence of damage.
+    pub(super) fn check_disk_keys(&self, key: &DiskKey) -> Result<()> {
+        self.key_failures.lock().get(key).cloned().map_or(Ok(()), Err)
     }
 
     /// Lists the unreleased disks that an operation has waited for.

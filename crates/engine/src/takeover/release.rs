@@ -74,7 +74,9 @@ impl Recoverer {
                 current = self.poll_head(stored, log_id) => return Ok(Release::HeadChanged(current.into())),
             };
             let goal = match (goal, policy, result) {
-                (Goal::Repair, _, result) => return self.check_repair(stored, log_id, result).await,
+                (Goal::Repair, _, result) => {
+                    return self.check_repair(stored, log_id, takeover.check_disk_keys(&stored.key).and(result)).await;
+                }
                 (_, _, Err(error)) => return Err(error),
                 (_, _, Ok(descriptor))
                     if policy != DamagePolicy::Ignore && descriptor.is_listed_as_damaged(&stored.key) =>

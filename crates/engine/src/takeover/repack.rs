@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use wakedisk_format::{
-    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId,
+    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId, SectionCipher,
 };
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
+use super::record_keys::RecordKeys;
 use super::source::LogSources;
 use super::uploads::{EncodedPacks, PackUploads, allocate_pack, upload_packs};
 use crate::bucket::{ReadUnit, RecordLocation, SlotId, estimate_decoding_size, get_max_slot_read_count};
@@ -27,6 +28,7 @@ use crate::error::{EngineError, Result};
 use crate::packs::layer::{ChunkView, Layer, get_block_bit, get_chunk_index};
 use crate::packs::page_cache::Page;
 use crate::packs::writer::PackWriter;
+use crate::tenants::DiskKeys;
 use crate::util::memory::{MemoryPool, Reservation};
 use crate::util::reread::read_until_confirmed;
 
@@ -119,6 +121,7 @@ type GroupStream<'a> = BoxStream<'a, Result<(RepackedRecords, Reservation)>>;
 pub(super) struct Repacker<'a> {
     pub recoverer: &'a Arc<Recoverer>,
     pub sources: &'a Arc<LogSources>,
+    pub keys: &'a Arc<RecordKeys>,
     /// Results are returned before their packs are stored.
     pub uploads: &'a PackUploads,
 }
@@ -223,26 +226,34 @@ impl<'a> Repacker<'a> {
         let (logged, RecordId { disk_id, epoch, .. }) =
             (Vec::from_iter(records.iter().map(|encoded| encoded.record)), records[0].record.id);
         let ids = std::iter::repeat_with(|| allocate_pack(self.recoverer, disk_id, epoch));
-        let (repacked, result_reservation, encoded) = self.encode_group(records, reservation, ids).await?;
+        // A repeated encoding must give the same bytes, so the group keeps its key and salt.
+        let cipher = self.keys.get_keys(disk_id)?.create_cipher(&*self.recoverer.environment);
+        let (repacked, result_reservation, encoded) = self.encode_group(records, reservation, &cipher, ids).await?;
         if encoded.packs.is_empty() {
             return Ok((repacked, result_reservation));
         }
         let records = Vec::from_iter(logged.into_iter().cloned());
-        let (recoverer, sources) = (self.recoverer.clone(), self.sources.clone());
+        let (recoverer, sources, keys) = (self.recoverer.clone(), self.sources.clone(), self.keys.clone());
         let failure = self.uploads.get_disk_failure(disk_id);
         self.uploads.start_upload(self.recoverer, disk_id, async move {
-            let repacker = Repacker { recoverer: &recoverer, sources: &sources, uploads: &PackUploads::new(None) };
-            upload_packs(&recoverer, &failure, encoded, |ids| repacker.encode_group_again(&records, ids)).await
+            let repacker =
+                Repacker { recoverer: &recoverer, sources: &sources, keys: &keys, uploads: &PackUploads::new(None) };
+            upload_packs(&recoverer, &failure, encoded, |ids| repacker.encode_group_again(&records, &cipher, ids)).await
         });
         Ok((repacked, result_reservation))
     }
 
     /// Reads the `records` of a group from the log again, and returns their packs under `ids`.
-    async fn encode_group_again(self, records: &'a [LoggedRecord], ids: Vec<PackId>) -> Result<EncodedPacks> {
+    async fn encode_group_again(
+        self,
+        records: &'a [LoggedRecord],
+        cipher: &Option<SectionCipher>,
+        ids: Vec<PackId>,
+    ) -> Result<EncodedPacks> {
         let records = self.read_batch(records.iter().collect()).await;
         let size = records.iter().map(|encoded| estimate_decoding_size(&encoded.bytes)).sum();
         let reservation = self.recoverer.memory.reserve(MemoryPool::DecodedRecords, size).await;
-        Ok(self.encode_group(records, reservation, ids.into_iter()).await?.2)
+        Ok(self.encode_group(records, reservation, cipher, ids.into_iter()).await?.2)
     }
 
     /// Returns the group's change sets with their part of `reservation`, and its packs, which take their ids from `ids`.
@@ -250,16 +261,19 @@ impl<'a> Repacker<'a> {
         self,
         mut records: Vec<EncodedRecord<'a>>,
         mut reservation: Reservation,
+        cipher: &Option<SectionCipher>,
         ids: impl Iterator<Item = PackId>,
     ) -> Result<(RepackedRecords, Reservation, EncodedPacks)> {
         let (recoverer, disk_id) = (self.recoverer, records[0].record.id.disk_id);
         let requester = Requester { class: Class::Control, owner: disk_id.into() };
+        let keys = self.keys.get_keys(disk_id)?;
         let (blocks, outlines) = loop {
+            let job_keys = keys.clone();
             let input: Vec<_> = records.iter().map(|encoded| (encoded.record.id, encoded.bytes.clone())).collect();
             // The job owns the reservation, because it keeps running if this future is dropped.
             let result;
             (result, reservation) =
-                recoverer.environment.run_blocking(move || (merge_records(&input), reservation)).await;
+                recoverer.environment.run_blocking(move || (merge_records(&job_keys, &input), reservation)).await;
             match result {
                 Ok(merged) => break merged,
                 Err((index, error)) => {
@@ -276,7 +290,10 @@ impl<'a> Repacker<'a> {
         let writer = PackWriter { packs: &recoverer.packs, requester, is_cached: false };
         let groups = writer.split_into_packs(&blocks).into_iter().zip(ids);
         let (builders, fragments): (Vec<_>, Vec<_>) =
-            join_all(groups.map(|(group, id)| writer.encode_blocks(id, group))).await.into_iter().unzip();
+            join_all(groups.map(|(group, id)| writer.encode_with_cipher(&keys, cipher.clone(), id, group)))
+                .await
+                .into_iter()
+                .unzip();
         let stored = blocks.with_stored_blocks(fragments.into_iter().flatten());
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
@@ -367,10 +384,15 @@ impl RecordOutline {
 }
 
 /// Returns the newest data of each block in `records`, or the index of a record that fails verification.
-fn merge_records(records: &[(RecordId, Bytes)]) -> Result<(Layer, Vec<RecordOutline>), (usize, FormatError)> {
+fn merge_records(
+    keys: &DiskKeys,
+    records: &[(RecordId, Bytes)],
+) -> Result<(Layer, Vec<RecordOutline>), (usize, FormatError)> {
     let (mut merged, mut outlines, mut decoder) = (Layer::default(), Vec::new(), RecordDecoder::default());
     for (index, (id, bytes)) in records.iter().enumerate() {
-        let Record { changes, blocks } = decoder.decode_record(*id, bytes).map_err(|error| (index, error))?;
+        let Record { changes, blocks } = decoder
+            .decode_record_with_key(*id, bytes, keys.select_record_key(bytes).as_deref())
+            .map_err(|error| (index, error))?;
         outlines.push(RecordOutline { id: *id, changes, blocks: blocks.iter().map(|(block, _)| *block).collect() });
         blocks.into_iter().for_each(|(block, data)| merged.write_block(block, data));
     }

@@ -23,6 +23,7 @@ use super::outline::{DiskOutline, get_epoch};
 use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::Quorum;
+use super::record_keys::RecordKeys;
 use super::records::DiskRecords;
 use super::repack::{LoggedRecord, Repacker};
 use super::source::LogSources;
@@ -96,6 +97,7 @@ pub(super) async fn replay_log(
         logged_epochs.entry(epoch).or_insert_with(|| entry.disk_key.clone());
     }
 
+    let keys = &Arc::<RecordKeys>::default();
     // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.
     let read_disk = |(key, records): (DiskKey, DiskRecords)| {
         let (early_head, outline) = (OptionFuture::from(early_heads.remove(&key)), outlines.remove(&key));
@@ -108,6 +110,11 @@ pub(super) async fn replay_log(
                 Some(stored) => Ok(stored),
                 None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
             };
+            if let Some(StoredHead { head, .. }) =
+                stored.as_ref().ok().filter(|stored| is_held_by(&stored.head, log_id))
+            {
+                keys.load_keys(&recoverer.packs.keys, head.id, head.tenant.as_ref()).await;
+            }
             LoggedDisk { key, stored, records, outline }
         }
     };
@@ -130,6 +137,7 @@ pub(super) async fn replay_log(
         seals: all_seals,
         seals_verified,
         table,
+        keys,
         uploads: PackUploads::new(None),
         peers,
     };
@@ -145,6 +153,7 @@ pub(super) async fn replay_log(
         failures = releases.buffer_unordered(usize::MAX).concat() => failures,
         never = replay.release_idle_disks(logged_disks) => never,
     };
+    // Rule `HoldDiskWithoutKey`: such a disk is listed too, so that the log is kept and no other disk waits.
     // A restore or delete discards the records of a damaged disk, so an unreadable one is left to a newer host instead.
     let check_failure = |(key, error)| match error {
         EngineError::UnsupportedFormat(_) => Err(error),
@@ -206,18 +215,22 @@ struct Replay<'a> {
     seals_verified: CancellationToken,
     /// Rules `ReplayFromInterimCheckpoint` and `IgnoreSupersededEntries`.
     table: CheckpointTable,
+    keys: &'a Arc<RecordKeys>,
     uploads: PackUploads,
     peers: Vec<Peer>,
 }
 
 impl Replay<'_> {
     fn get_repacker(&self) -> Repacker<'_> {
-        Repacker { recoverer: self.recoverer, sources: self.sources, uploads: &self.uploads }
+        Repacker { recoverer: self.recoverer, sources: self.sources, keys: self.keys, uploads: &self.uploads }
     }
 
     /// Iterates over the records that releasing `disk` publishes.
     fn iter_needed_records<'a>(&self, disk: &'a LoggedDisk) -> impl Iterator<Item = &'a LoggedRecord> {
-        let held = disk.stored.iter().filter(|stored| is_held_by(&stored.head, self.log_id));
+        let held = disk
+            .stored
+            .iter()
+            .filter(|stored| is_held_by(&stored.head, self.log_id) && self.keys.get_keys(stored.head.id).is_ok());
         held.flat_map(|stored| iter_chain(&self.table.advance_head(&stored.head), &disk.records))
     }
 
@@ -240,6 +253,7 @@ impl Replay<'_> {
             let error = self.release_disk(disk, &repacked).await.err()?;
             // Slots are also missing if another host has finished the recovery meanwhile.
             tracing::warn!(disk = %disk.key.name, log = %log_id, %error, "cannot replay the disk's records");
+            self.takeover.record_disk_failure(&disk.key, &error);
             Some((disk.key.clone(), error))
         };
         let damaged_disks = join_all(disks.iter().map(release)).await;
@@ -353,7 +367,8 @@ impl Replay<'_> {
         let (available, missing): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|record| repacked.contains_key(&record.id));
         let mut available = available.into_iter().peekable();
-        if !missing.is_empty() {
+        if let Some(first) = missing.first() {
+            self.keys.get_keys(first.id.disk_id)?;
             let _permit = recoverer.recoveries.streamed_disks.acquire().await;
             let mut groups = self.get_repacker().stream_chain(missing);
             while let Some((group, _group_reservation)) = groups.try_next().await? {

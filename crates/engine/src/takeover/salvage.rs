@@ -10,18 +10,20 @@ use super::attempt::{EarlyReads, release_disks};
 use super::progress::Takeover;
 use super::{Goal, Recoverer};
 use crate::bucket::StoredHead;
+use crate::error::Result;
 
 impl Recoverer {
     /// Returns the head of `stored`, released at the end of the unbroken chain that the servers still have, without publishing it. It
-    /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the chain cannot be replayed.
+    /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the chain cannot be replayed, and fails
+    /// if it lacks a key.
     pub async fn salvage_disk(
         self: &Arc<Self>,
         log_id: LogId,
         descriptor: &LogDescriptor,
         stored: &StoredHead,
-    ) -> Option<Head> {
+    ) -> Result<Option<Head>> {
         if descriptor.server_groups.is_empty() {
-            return None;
+            return Ok(None);
         }
         let mut takeover = Takeover::new(log_id, Goal::Repair, Arc::default());
         takeover.salvaged_disk = Some(stored.key.clone());
@@ -32,7 +34,8 @@ impl Recoverer {
             _ = replay.boxed() => {}
             _ = takeover.wait_for_stall() => {}
         }
-        let salvaged = takeover.wait_for_release(&stored.key).now_or_never()?;
-        (salvaged.etag == stored.etag).then_some(salvaged.head)
+        takeover.check_disk_keys(&stored.key)?;
+        let salvaged = takeover.wait_for_release(&stored.key).now_or_never();
+        Ok(salvaged.filter(|salvaged| salvaged.etag == stored.etag).map(|salvaged| salvaged.head))
     }
 }

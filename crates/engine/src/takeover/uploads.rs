@@ -19,6 +19,7 @@ use wakedisk_store::{Class, Failure, Method, Requester};
 use super::Recoverer;
 use crate::error::{EngineError, Result};
 use crate::packs::writer::{MAX_CONCURRENT_PACKS, PackWriter};
+use crate::tenants::DiskKeys;
 use crate::util::memory::{MemoryPool, Reservation};
 
 const FAILURE_POLL_DELAY: Duration = Duration::from_millis(500);
@@ -131,8 +132,13 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     let requester = Requester { class: Class::Control, owner: disk_id.into() };
     let (writer, mut delay) = (PackWriter { packs: &recoverer.packs, requester, is_cached: false }, Duration::ZERO);
     // Nothing refers to this pack, so GC deletes it. It is too small to wait for the upload window.
-    let upload_probe =
-        || writer.upload_blocks(allocate_pack(recoverer, disk_id, epoch), vec![(0, vec![0; BLOCK_SIZE].into())]);
+    let upload_probe = || {
+        writer.upload_blocks(
+            &DiskKeys::PLAINTEXT,
+            allocate_pack(recoverer, disk_id, epoch),
+            vec![(0, vec![0; BLOCK_SIZE].into())],
+        )
+    };
     let (prefix, health) = (keys::format_packs_prefix(disk_id), recoverer.slots.get_store().health());
     let (mut retry_guard, mut is_first_attempt) = (None, true);
     loop {

@@ -16,7 +16,8 @@ use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{
     AttachmentId, ContentVersion, Dependencies, Disk, DiskName, Engine, EngineConfig, EngineError, FsckOptions,
-    FsckReport, GcConfig, GcOptions, GcReport, Peer, Peers, SleepOutcome, WakeMode,
+    FsckReport, GcConfig, GcOptions, GcReport, KEY_SIZE, KeyStoreAccess, Peer, Peers, SecretKey, SleepOutcome,
+    WakeMode,
 };
 use wakedisk_store::{Backend, StoreError};
 use wakedisk_test_support::{
@@ -30,6 +31,10 @@ static NEXT_WRITE_NUMBER: AtomicU64 = AtomicU64::new(1);
 
 pub fn parse_name(name: &str) -> DiskName {
     name.parse().unwrap()
+}
+
+pub fn create_master_keys(bytes: &[u8]) -> Vec<Arc<SecretKey>> {
+    bytes.iter().map(|byte| SecretKey::new(&[*byte; KEY_SIZE])).collect()
 }
 
 pub async fn sleep_seconds(seconds: u64) {
@@ -78,6 +83,9 @@ pub struct Cluster {
     pub zones: Zones,
     /// Every host reaches them, and uses them if its `log_servers` says so.
     pub log_servers: Option<LogServers>,
+    /// The hosts have it if they have `master_keys`, each of which is a repetition of one byte.
+    pub key_store: MemoryStore,
+    pub master_keys: Vec<u8>,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
     /// For hosts that run one after another on the same cache. By default, each host has a new one.
@@ -142,10 +150,15 @@ impl Cluster {
             ..EngineConfig::default()
         };
         configure(&mut config);
+        let key_connection = self.key_store.connect(index);
         let zone_connections = self.zones.connect(index);
         let server_connections =
             self.log_servers.as_ref().map_or(LogServerConnections(Vec::new()), |servers| servers.connect(&process));
         let dependencies = Dependencies {
+            key_store: (!self.master_keys.is_empty()).then(|| KeyStoreAccess {
+                backend: key_connection.clone(),
+                master_keys: create_master_keys(&self.master_keys),
+            }),
             log_store_connector: Some(zone_connections.create_connector()),
             log_server_connector: Some(server_connections.create_connector()),
             backend: wrap_connection(connection.clone()),
@@ -155,7 +168,7 @@ impl Cluster {
         };
         let engine = Engine::start(config, dependencies).await?;
         self.registry.hosts.lock().insert(host_name, (Arc::downgrade(&engine), process.clone()));
-        Ok(Host { engine, connection, zone_connections, server_connections, process })
+        Ok(Host { engine, connection, key_connection, zone_connections, server_connections, process })
     }
 
     /// Gives the released head of `name` the form in which a recoverer of 0.2.0 leaves it. Any host can then snapshot it
@@ -192,6 +205,7 @@ impl Cluster {
 pub struct Host {
     pub engine: Arc<Engine>,
     pub connection: Arc<Connection>,
+    pub key_connection: Arc<Connection>,
     pub zone_connections: ZoneConnections,
     pub server_connections: LogServerConnections,
     pub process: Process,

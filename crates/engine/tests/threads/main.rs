@@ -35,6 +35,7 @@ async fn start_engine(cluster: &Cluster, seed: u64, storage: Arc<dyn CacheStorag
     let backend = cluster.store.connect(seed);
     backend.set_latency(0..3);
     let dependencies = Dependencies {
+        key_store: None,
         log_store_connector: None,
         log_server_connector: None,
         backend,

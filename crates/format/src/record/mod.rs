@@ -12,10 +12,9 @@ use prost::Message;
 pub use self::window::RecordWindow;
 use crate::schema::{RecordMessage, ReferencesMessage, Wire};
 use crate::section::{
-    append_section, append_section_with_dictionary, decode_section_with_dictionary, get_dictionary_name, get_raw_size,
-    verify_section_version,
+    Envelope, decode_section_with_dictionary, get_dictionary_name, get_raw_size, verify_section_version,
 };
-use crate::{BLOCK_SIZE, ChangeSet, Codec, FormatError, Invariants, RecordId, format1};
+use crate::{BLOCK_SIZE, ChangeSet, Codec, FormatError, Invariants, RecordId, SecretKey, SectionCipher, format1};
 
 /// A record references only this many blocks before its own.
 const MAX_REFERENCE_DISTANCE: usize = 256;
@@ -65,11 +64,17 @@ impl Record {
 
     /// The encoding does not depend on the slot, so every copy of a record shares one buffer.
     pub fn encode(&self, id: RecordId, codec: Codec) -> Vec<u8> {
-        self.encode_with_dictionary(id, codec, &Dictionary::default())
+        self.encode_with_dictionary(id, codec, &Dictionary::default(), None)
     }
 
     /// Only [`Codec::Zstd`] uses `dictionary`.
-    pub fn encode_with_dictionary(&self, id: RecordId, codec: Codec, dictionary: &Dictionary) -> Vec<u8> {
+    pub fn encode_with_dictionary(
+        &self,
+        id: RecordId,
+        codec: Codec,
+        dictionary: &Dictionary,
+        cipher: Option<&SectionCipher>,
+    ) -> Vec<u8> {
         // zstd is fastest if the payload directly follows the dictionary in memory.
         let dictionary_size = 1 + dictionary.blocks.len() * BLOCK_SIZE;
         let message = self.encode_message();
@@ -79,12 +84,13 @@ impl Record {
         buffer.extend(message);
         self.blocks.iter().for_each(|(_, data)| buffer.extend_from_slice(data));
         let ((content, raw), mut output) = (buffer.split_at(dictionary_size), Vec::new());
+        let envelope = Envelope { context: &id.encode_context(), version: Self::VERSION, cipher };
         if dictionary.blocks.is_empty() || codec != Codec::Zstd {
-            append_section(&mut output, &id.encode_context(), Self::VERSION, codec, raw);
+            envelope.append_section(&mut output, codec, raw);
         } else {
             let distances = dictionary.blocks.iter().map(|(distance, _)| *distance).collect();
             let name = ReferencesMessage { dependency_count: dictionary.dependency_count, distances }.encode_to_vec();
-            append_section_with_dictionary(&mut output, &id.encode_context(), Self::VERSION, &name, content, raw);
+            envelope.append_section_with_dictionary(&mut output, &name, content, raw);
         }
         output
     }
@@ -100,12 +106,12 @@ impl Record {
         references.map_or(0, |references| references.dependency_count)
     }
 
-    /// Checks the checksum and the version, which needs no other record.
+    /// Checks the checksum and the version, which needs neither another record nor a key.
     pub fn verify(id: RecordId, bytes: &[u8]) -> Result<(), FormatError> {
         verify_section_version(&id.encode_context(), Self::VERSION, bytes).map(drop)
     }
 
-    /// Decodes a record that depends on no other.
+    /// Decodes a plaintext record that depends on no other.
     pub fn decode(id: RecordId, bytes: &[u8]) -> Result<Self, FormatError> {
         RecordDecoder::default().decode_record(id, bytes)
     }
@@ -122,8 +128,19 @@ pub struct RecordDecoder {
 impl RecordDecoder {
     /// Fails unless the records that `bytes` depend on were the last ones decoded. A failure changes nothing.
     pub fn decode_record(&mut self, id: RecordId, bytes: &[u8]) -> Result<Record, FormatError> {
+        self.decode_record_with_key(id, bytes, None)
+    }
+
+    /// Like [`Self::decode_record`]. The record must be encrypted if `key` is given.
+    pub fn decode_record_with_key(
+        &mut self,
+        id: RecordId,
+        bytes: &[u8],
+        key: Option<&SecretKey>,
+    ) -> Result<Record, FormatError> {
         let load_dictionary = |name: &[u8]| self.load_dictionary(id, name);
-        let section = decode_section_with_dictionary(&id.encode_context(), Record::VERSION, bytes, load_dictionary)?;
+        let section =
+            decode_section_with_dictionary(&id.encode_context(), Record::VERSION, bytes, key, load_dictionary)?;
         let raw = Bytes::from(section.payload);
         let (changes, block_indices, data) = if section.version == format1::VERSION {
             format1::parse_record(&raw)?

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use super::Record;
-use crate::section::{append_zstd_section, compress_zstd_frame};
-use crate::{BLOCK_SIZE, RecordId};
+use crate::section::{Envelope, compress_zstd_frame};
+use crate::{BLOCK_SIZE, RecordId, SectionCipher};
 
 /// zstd's window at level 1 is as large, so dividing a payload loses few matches.
 const PART_BLOCK_COUNT: usize = (512 << 10) / BLOCK_SIZE;
@@ -36,10 +36,14 @@ impl Record {
     }
 
     /// Returns the encoding of the record whose [`Self::into_parts`] were compressed to `parts`, in order.
-    pub fn join_parts(id: RecordId, parts: &[CompressedPart]) -> Vec<u8> {
+    pub fn join_parts(id: RecordId, parts: &[CompressedPart], cipher: Option<&SectionCipher>) -> Vec<u8> {
         let frames: Vec<&[u8]> = parts.iter().map(|part| &*part.frame).collect();
         let (raw_length, mut output) = (parts.iter().map(|part| part.raw_length).sum(), Vec::new());
-        append_zstd_section(&mut output, &id.encode_context(), Self::VERSION, raw_length, &frames);
+        Envelope { context: &id.encode_context(), version: Self::VERSION, cipher }.append_zstd_section(
+            &mut output,
+            raw_length,
+            &frames,
+        );
         output
     }
 }

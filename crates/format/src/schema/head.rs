@@ -2,8 +2,8 @@
 
 use super::{DiskKeyMessage, LocationMessage, PackPositionMessage, Wire, convert_field, require_field};
 use crate::{
-    ContentId, DiskKey, DiskState, DiskTenant, FormatError, Head, Holder, InheritedContent, Labels, LastHolder,
-    ManifestRef, PagedSnapshots, Parent, Pin, ReleaseReason, Reservation, RunLayout, RunRef, Snapshot,
+    BaseTenant, ContentId, DiskKey, DiskState, DiskTenant, FormatError, Head, Holder, InheritedContent, Labels,
+    LastHolder, ManifestRef, PagedSnapshots, Parent, Pin, ReleaseReason, Reservation, RunLayout, RunRef, Snapshot,
     SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, Successor,
 };
 
@@ -48,6 +48,14 @@ define_message!(Head => HeadMessage {
 
 define_message!(DiskTenant => DiskTenantMessage {
     #[prost(string, tag = "1")] name: String,
+    #[prost(fixed64, tag = "2")] id: u64,
+    #[prost(message, repeated, tag = "3")] bases: Vec<BaseTenantMessage>,
+    #[prost(bool, tag = "4")] has_plaintext_base: bool,
+});
+
+define_message!(BaseTenant => BaseTenantMessage {
+    #[prost(string, tag = "1")] name: String,
+    #[prost(fixed64, tag = "2")] id: u64,
 });
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -47,6 +47,7 @@ mod gc_queue;
 mod head;
 mod log;
 mod pages;
+mod tenant;
 
 pub use checkpoint_table::CheckpointTableMessage;
 pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage};
@@ -55,6 +56,7 @@ pub use log::{
     BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,
 };
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
+pub use tenant::{MasterKeyMessage, TenantMessage};
 
 /// Converts a type to and from `W`, its protobuf representation.
 pub trait Wire<W>: Sized {

@@ -24,7 +24,12 @@ pub enum Request {
     /// Asks the daemon to start `binary` as its successor. The reply is a `Reply<UpgradeReport>`.
     Upgrade { binary: PathBuf },
     /// The reply is a `Reply<Resources>`.
-    Replace { max_protocol_version: u32, store_name: String },
+    Replace {
+        max_protocol_version: u32,
+        store_name: String,
+        #[serde(default)]
+        has_key_store: bool,
+    },
     /// The reply is the daemon's version, as a `String`. The `wakedisk upgrade` of release 0.4.0 requires it.
     GetVersion,
 }

@@ -49,8 +49,11 @@ impl Predecessor {
         // This is the process that created the socket, which may have exited.
         let pid = stream.peer_cred()?.pid().unwrap_or_default().unsigned_abs();
         refuse_main_process(pid == 1).and_then(|()| check_descriptor_limit(pid))?;
-        let request =
-            Request::Replace { max_protocol_version: PROTOCOL_VERSION, store_name: settings.describe_store() };
+        let request = Request::Replace {
+            max_protocol_version: PROTOCOL_VERSION,
+            store_name: settings.describe_store(),
+            has_key_store: settings.encryption.has_key_store(),
+        };
         send_message(&mut stream, &request).await?;
         let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
         Ok(Some(Self { stream, resources: reply.map_err(anyhow::Error::msg)? }))

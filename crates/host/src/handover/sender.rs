@@ -212,7 +212,7 @@ impl ControlSocket {
 
     /// Returns the version of the protocol that both processes have.
     fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<u32> {
-        let Request::Replace { max_protocol_version, store_name } = request else {
+        let Request::Replace { max_protocol_version, store_name, has_key_store } = request else {
             bail!("another upgrade is running")
         };
         // The process id of a peer outside this PID namespace is 0.
@@ -221,6 +221,11 @@ impl ControlSocket {
         }
         let expected = &self.exports.config.store_name;
         ensure!(store_name == *expected, "the running host uses {expected}, not {store_name}");
+        // It would serve those disks without ever learning that their tenant is disabled.
+        ensure!(
+            has_key_store || self.exports.engine.get_open_disks().iter().all(|disk| disk.tenant().is_none()),
+            "the running host has disks of tenants, and the new process has no --key-store"
+        );
         if max_protocol_version < PROTOCOL_VERSION {
             self.check_rollback(max_protocol_version)?;
         }

@@ -166,7 +166,12 @@ async fn get_disk_status(
     } else if let Some(TakeoverState::Running(claim)) = &takeover {
         status.stall_reason = Some(describe_takeover(claim.as_ref()));
     } else if takeover == Some(TakeoverState::Damaged) {
-        status.failure = Some(format!("its flushes are in a damaged log: see `wakedisk accept-checkpoint {name}`"));
+        status.failure = Some(match info.details.tenant {
+            Some(_) => "its flushes are in a log that the takeover could not read; a wake tries again".to_owned(),
+            None => format!("its flushes are in a damaged log: see `wakedisk accept-checkpoint {name}`"),
+        });
+    } else if let Some(TakeoverState::KeyUnavailable(cause)) = takeover {
+        status.stall_reason = Some(format!("its flushes stay in its last holder's log until its key is back: {cause}"));
     } else if info.holder.is_some() && !origin.is_forwarded {
         let send_request = async |client: wakedisk_api::Client| client.get_disk_status(name.as_str()).await;
         match origin.forward_to_holder(&daemon, Err(describe_missing_export(&info)), send_request).await {

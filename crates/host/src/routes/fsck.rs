@@ -37,6 +37,7 @@ macro_rules! convert_report {
             garbage_bytes: report.garbage_bytes,
             unreferenced_pack_count: report.unreferenced_pack_count,
             shared_bytes: report.shared_bytes,
+            keyless_disk_count: report.keyless_disk_count,
             problem_count: report.problem_count,
             problems: report.problems,
             $($extra)*

@@ -26,6 +26,7 @@ mod preconditions;
 mod redaction;
 mod repack;
 mod request_gate;
+mod tenants;
 mod transfers;
 mod usage;
 
@@ -61,6 +62,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(fsck::build_routes())
         .merge(maintenance::build_routes())
         .merge(repack::build_routes())
+        .merge(tenants::build_routes())
         .merge(transfers::build_routes())
         .merge(usage::build_routes())
         .split_for_parts();

@@ -4,6 +4,7 @@ mod campaign;
 mod faults;
 mod restore_points;
 mod retention;
+mod tenants;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use wakedisk_api::{BackupReport, BackupRestoreRequest, BackupVerifyReport, Clien
 use wakedisk_backup::{BackupConfig, Retention, SourceConfig, SourceToken};
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{DiskName, EngineConfig, GcConfig, WakeMode};
-use wakedisk_test_support::{Connection, Method};
+use wakedisk_test_support::{Connection, MemoryStore, Method};
 
 use crate::fixture::{Cluster, Host};
 
@@ -37,7 +38,7 @@ fn generate_data(seed: u64, length: u64) -> Vec<u8> {
 
 /// Makes GC reclaim and compact at once.
 fn configure_engine(config: &mut EngineConfig, _: &Connection) {
-    config.pack_size = 1 << 20;
+    (config.pack_size, config.tenant_destroy_delay) = (1 << 20, HOUR);
     config.gc = GcConfig { pass_interval: Duration::from_secs(30), min_compaction_bytes: 0, ..GcConfig::default() };
 }
 
@@ -47,12 +48,14 @@ struct Options {
     interval: Duration,
     keep: &'static str,
     keep_deleted: Duration,
+    /// Of the source and of the target.
+    has_key_stores: [bool; 2],
 }
 
 impl Default for Options {
     /// After the first one, only the test starts passes.
     fn default() -> Self {
-        Self { host_count: 1, interval: 24 * HOUR, keep: "30d", keep_deleted: 24 * HOUR }
+        Self { host_count: 1, interval: 24 * HOUR, keep: "30d", keep_deleted: 24 * HOUR, has_key_stores: [false; 2] }
     }
 }
 
@@ -70,6 +73,8 @@ impl Pair {
         source_cluster.clock_start = Some(Instant::now());
         let (mut target_cluster, mut sources, mut targets) =
             (source_cluster.create_neighbour(), Vec::new(), Vec::new());
+        [source_cluster.key_store, target_cluster.key_store] =
+            options.has_key_stores.map(|has_key_store| has_key_store.then(MemoryStore::new));
         for _ in 0..options.host_count {
             sources.push(source_cluster.start_host(configure_engine).await);
         }

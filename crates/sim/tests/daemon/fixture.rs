@@ -17,7 +17,8 @@ use wakedisk_api::{Client, ClientOptions, Transport, TransportError};
 use wakedisk_backup::BackupConfig;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{AttachmentId, Disk, EngineConfig};
+use wakedisk_engine::{AttachmentId, Disk, EngineConfig, KeyStoreAccess};
+use wakedisk_format::{KEY_SIZE, SecretKey};
 use wakedisk_host::{
     AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
     TokenTable, build_router,
@@ -167,7 +168,8 @@ impl Environment for SynchronizedProcess {
 #[derive(Default)]
 pub struct Cluster {
     pub store: MemoryStore,
-    /// Applies to the hosts that are started later.
+    /// Each applies to the hosts that are started later.
+    pub key_store: Option<MemoryStore>,
     pub backup: Option<BackupConfig>,
     /// If set, all hosts have the same wall clock, which shows `START_TIME` at this instant.
     pub clock_start: Option<Instant>,
@@ -226,6 +228,10 @@ impl Cluster {
             backup: self.backup.clone(),
         };
         let dependencies = DaemonDependencies {
+            key_store: self.key_store.as_ref().map(|store| KeyStoreAccess {
+                backend: store.connect(index),
+                master_keys: vec![SecretKey::new(&[1; KEY_SIZE])],
+            }),
             backend: connection.clone(),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
             environment: match self.clock_start {

@@ -31,6 +31,7 @@ impl Peers for UnansweredPeers {
 
 async fn start_engine(seed: u64, backend: Arc<Connection>, peer: Option<Arc<Engine>>) -> Arc<Engine> {
     let dependencies = Dependencies {
+        key_store: None,
         log_store_connector: None,
         log_server_connector: None,
         backend,

@@ -259,3 +259,34 @@ async fn stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_file() 
     assert!(record.contains(r#""disk":"disk""#), "record={record:?}");
     result.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn disabling_a_tenant_sleeps_only_its_disks_and_keeps_their_unflushed_writes() {
+    let mut cluster = Cluster::default();
+    cluster.key_store = Some(Default::default());
+    let [holder, peer] = cluster.start_hosts().await;
+    let (data, mut disks) = (vec![7; 4096], Vec::new());
+    for name in ["acme", "other"] {
+        peer.client.create_tenant(name, false).await.unwrap();
+        let request =
+            wakedisk_api::CreateRequest { size: 1 << 20, labels: Default::default(), tenant: Some(name.into()) };
+        holder.client.create_disk_with(name, &request).await.unwrap();
+        holder.client.wake_disk(name, &Default::default()).await.unwrap();
+        let disk = holder.daemon.engine.get_open_disk(&name.parse().unwrap()).unwrap();
+        disk.write(0, data.clone().into()).await.unwrap();
+        disks.push(disk.name().clone());
+    }
+    peer.client.disable_tenant("acme").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(
+        Vec::from_iter(disks.iter().map(|name| holder.daemon.engine.get_open_disk(name).is_some())),
+        [false, true]
+    );
+    assert_eq!(holder.client.wake_disk("acme", &Default::default()).await.unwrap_err().kind, ErrorKind::KeyUnavailable);
+    let metrics = holder.daemon.engine.get_metrics();
+    assert_eq!(metrics.iter().find(|metric| metric.name == "tenant_keys_loaded").unwrap().value, 1.0);
+
+    peer.client.enable_tenant("acme").await.unwrap();
+    holder.client.wake_disk("acme", &Default::default()).await.unwrap();
+    assert_eq!(holder.daemon.engine.get_open_disk(&disks[0]).unwrap().read(0, data.len()).await.unwrap(), data);
+}

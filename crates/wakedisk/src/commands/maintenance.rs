@@ -167,7 +167,11 @@ impl Action for FsckArgs {
             ("shared by forks", format_size(report.shared_bytes)),
             ("problems", report.problem_count.to_string()),
         ]);
-        format_findings(&report.problems, report.problem_count) + &fields
+        let note = match report.keyless_disk_count {
+            0 => String::new(),
+            count => format!("the keys of {count} disks are unavailable, so their data was not decrypted\n"),
+        };
+        format_findings(&report.problems, report.problem_count) + &note + &fields
     }
 
     fn check_output(&self, report: &FsckReport) -> anyhow::Result<()> {

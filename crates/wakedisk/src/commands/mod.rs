@@ -11,6 +11,7 @@ pub mod lost_log;
 pub mod maintenance;
 pub mod names;
 pub mod status;
+pub mod tenants;
 pub mod trace;
 pub mod transfers;
 pub mod upgrade;

@@ -43,3 +43,16 @@ fn campaign_with_log_server_faults_finds_no_broken_promise() {
         assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
     }
 }
+
+#[test]
+fn campaign_in_which_a_tenant_loses_its_key_finds_no_broken_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let command_line = "bench faults --tenants --duration 30s --hosts 3 --disks 30 --guests 6 --session-duration 3s \
+                        --host-fault-interval 3s --store-fault-interval 2s --latency 2ms..20ms \
+                        --host-arg=--cache-size=64M --host-arg=--commit-size-target=64K";
+    let report = read_json(&mut build_command(directory.path(), command_line));
+    for name in ["wake_without_key_count", "flush_after_write_count", "verified_block_count"] {
+        assert!(report["figures"][name].as_f64() > Some(0.0), "{name}: {report}");
+    }
+    assert_eq!(report["figures"]["read_back_disk_count"], 30.0, "{report}");
+}

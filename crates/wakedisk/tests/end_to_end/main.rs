@@ -14,6 +14,7 @@ mod configuration;
 mod control_plane;
 mod credential_reload;
 mod disk_commands;
+mod encryption;
 mod export_durability;
 mod fault_campaign;
 mod files;

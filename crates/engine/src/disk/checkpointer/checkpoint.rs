@@ -159,7 +159,7 @@ impl Checkpointer {
         }
         let writer = PackWriter { packs: &disk.services.packs, requester, is_cached: true };
         let allocate_pack = || disk.allocate_pack();
-        let (changes, builder) = writer.store_layer(changes, allocate_pack).await;
+        let (changes, builder) = writer.store_layer(&disk.keys, changes, allocate_pack).await;
         let mut sink = PackSink::with_builder(writer, &allocate_pack, builder);
         let mut rewritten = std::mem::take(&mut extras.rewritten_blocks);
         if let Some(spilled_runs) = spilled_runs {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use az::StrictAs;
 use bytes::Bytes;
-use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Snapshot};
+use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, DiskTenant, Fragment, Snapshot};
 use wakedisk_store::{Class, Requester};
 
 use crate::bucket::ExportId;
@@ -14,6 +14,7 @@ use crate::packs::index::{BlockChange, find_changes};
 use crate::packs::layer::{ChunkView, get_block_mask, get_chunk_blocks, get_chunk_range};
 use crate::packs::manifest::Manifest;
 use crate::packs::reader::decode_live_blocks;
+use crate::tenants::DiskKeys;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// Bounds the frames that one read holds, since a range of one block can need a whole frame.
@@ -39,6 +40,7 @@ pub struct ExportReader<'a> {
     pub(super) manager: &'a DiskManager,
     pub(super) id: &'a ExportId,
     pub(super) snapshot: Snapshot,
+    pub(super) tenant: Option<DiskTenant>,
 }
 
 impl ExportReader<'_> {
@@ -65,7 +67,7 @@ impl ExportReader<'_> {
 
     /// Returns the concatenated bytes of `ranges`, which ascend and start on block boundaries.
     pub async fn read_ranges(&self, ranges: Vec<Range<u64>>) -> Result<Bytes> {
-        let frames = self.read_frames(&ranges).await?;
+        let (keys, frames) = futures::try_join!(self.load_keys(), self.read_frames(&ranges))?;
         let decode = move || {
             let (mut starts, mut length) = (Vec::new(), 0);
             for range in &ranges {
@@ -73,7 +75,7 @@ impl ExportReader<'_> {
                 length += range.end - range.start;
             }
             let mut output = vec![0; length.strict_as::<usize>()];
-            visit_blocks(frames, &ranges, |index, offset, data| {
+            visit_blocks(&keys, frames, &ranges, |index, offset, data| {
                 let start = (starts[index] + offset - ranges[index].start).strict_as::<usize>();
                 output[start..start + data.len()].copy_from_slice(&data);
             })?;
@@ -85,10 +87,10 @@ impl ExportReader<'_> {
     /// Returns the data within `bytes` as ascending pairs of a byte offset and data. What lies between them is zeros.
     pub(super) async fn read_extents(&self, bytes: Range<u64>) -> Result<Vec<(u64, Bytes)>> {
         let ranges = [bytes];
-        let frames = self.read_frames(&ranges).await?;
+        let (keys, frames) = futures::try_join!(self.load_keys(), self.read_frames(&ranges))?;
         let decode = move || {
             let mut extents = Vec::new();
-            visit_blocks(frames, &ranges, |_, offset, data| extents.push((offset, data)))?;
+            visit_blocks(&keys, frames, &ranges, |_, offset, data| extents.push((offset, data)))?;
             extents.sort_by_key(|(offset, _)| *offset);
             Ok(extents)
         };
@@ -97,10 +99,14 @@ impl ExportReader<'_> {
 
     pub(super) async fn explain_error<T>(&self, result: Result<T>) -> Result<T> {
         // An expired export explains a missing pack better than damage does.
-        if result.is_err() && self.manager.read_exported_snapshot(self.id).await?.manifest != self.snapshot.manifest {
+        if result.is_err() && self.manager.read_exported_snapshot(self.id).await?.0.manifest != self.snapshot.manifest {
             return Err(super::refuse_ended_export(self.id));
         }
         result
+    }
+
+    async fn load_keys(&self) -> Result<DiskKeys> {
+        self.manager.packs.keys.load_tenant_keys(self.id.pin.disk_id, self.tenant.as_ref()).await
     }
 
     fn get_requester(&self) -> Requester {
@@ -154,12 +160,13 @@ impl ExportReader<'_> {
 
 /// Passes each live block of `frames` to `visit`, with the index of its range and its byte offset in the disk.
 fn visit_blocks(
+    keys: &DiskKeys,
     frames: Vec<(u32, Fragment, Bytes)>,
     ranges: &[Range<u64>],
     mut visit: impl FnMut(usize, u64, Bytes),
 ) -> Result<()> {
     for (chunk, fragment, entry) in frames {
-        for (block_offset, mut data) in decode_live_blocks(fragment, &entry)? {
+        for (block_offset, mut data) in decode_live_blocks(keys, fragment, &entry)? {
             let offset = (get_chunk_blocks(chunk).start + u64::from(block_offset)) * BLOCK_BYTES;
             let index = ranges.partition_point(|range| range.end <= offset);
             data.truncate((ranges[index].end - offset).strict_as::<usize>());

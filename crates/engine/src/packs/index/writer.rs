@@ -45,10 +45,10 @@ impl<'a> PackSink<'a> {
         self.builder.take().unwrap_or_else(|| PackBuilder::new((self.allocate_pack)(), codec, 0))
     }
 
-    /// Appends an entry with the uncompressed `payload`.
+    /// Appends a page with the uncompressed `payload`.
     pub fn append_payload(&mut self, payload: &[u8]) -> Location {
         let builder = self.take_builder();
-        self.builder.insert(builder).append_frame(payload)
+        self.builder.insert(builder).append_page_payload(payload)
     }
 
     /// Runs `append` on a blocking thread, with a pack that is not full.

@@ -21,6 +21,7 @@ async fn start_unfinalized_host(cluster: &Cluster) -> Host {
 
 async fn try_start_engine(cluster: &Cluster) -> Result<(), EngineError> {
     let dependencies = Dependencies {
+        key_store: None,
         backend: cluster.store.connect(100),
         log_store_connector: None,
         log_server_connector: None,

@@ -298,6 +298,7 @@ async fn host_refuses_two_addresses_of_a_zone_that_is_too_slow_for_the_probe() {
     zone_connections.0[0].set_latency(300..301);
     log_stores[1] = LogStoreAddress { endpoint: "http://alias".to_owned(), ..log_stores[0].clone() };
     let dependencies = Dependencies {
+        key_store: None,
         log_store_connector: Some(zone_connections.create_connector()),
         log_server_connector: None,
         backend: cluster.store.connect(0),
@@ -386,6 +387,7 @@ async fn host_refuses_a_slow_zone_that_ignores_conditions() {
         Ok(if index == 0 { Arc::new(ConditionRemover(connection)) as Arc<dyn Backend> } else { connection })
     };
     let dependencies = Dependencies {
+        key_store: None,
         log_store_connector: Some(Arc::new(connect)),
         log_server_connector: None,
         backend: cluster.store.connect(0),

@@ -1,0 +1,212 @@
+//! The bucket of the tenants' records, and the master keys that wrap their data keys.
+//!
+//! Unlike those to the main bucket, its requests fail after a timeout: only the disks of tenants may wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep_until};
+use wakedisk_format::{
+    KeyId, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey, SectionCipher, StoredObject, TENANTS_PREFIX, TenantName,
+    TenantRecord, decode_object, encode_object, format_tenant_key,
+};
+use wakedisk_store::{Backend, ETag, Environment, ListPage, PutCondition, StoreError, probe_store};
+
+use crate::error::{EngineError, Result};
+use crate::util::request_scope::check_request_scope;
+
+/// The timeout of the requests of commands.
+pub(super) const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+/// Suspended guests wait for a start.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read is sent again after this long, whether it has failed or is still in flight. The delay doubles.
+const FIRST_RESEND_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct KeyStoreAccess {
+    pub backend: Arc<dyn Backend>,
+    /// Not empty. The first is the one that a rewrap, or a new key store, selects.
+    pub master_keys: Vec<Arc<SecretKey>>,
+}
+
+pub(crate) struct KeyStore {
+    backend: Arc<dyn Backend>,
+    environment: Arc<dyn Environment>,
+    master_keys: Mutex<Vec<Arc<SecretKey>>>,
+    /// Set once the store has passed the check of conditional writes. One that ignored them could lose keys.
+    is_probed: OnceCell<()>,
+}
+
+fn describe_failure(error: StoreError) -> EngineError {
+    EngineError::Store(format!("the key store fails: {error}"))
+}
+
+/// Repeats the read `send` until it has an answer or a rejection, for at most `timeout`.
+async fn read_with_retries<T, F>(timeout: Duration, send: impl Fn() -> F) -> Result<T, StoreError>
+where
+    F: Future<Output = Result<T, StoreError>>,
+{
+    let (deadline, mut delay, mut attempts) = (Instant::now() + timeout, FIRST_RESEND_DELAY, FuturesUnordered::new());
+    let (mut resend_at, mut last_error) = (Instant::now() + delay, None);
+    attempts.push(send());
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = attempts.next() => match result {
+                Ok(_) | Err(StoreError::NotFound | StoreError::Rejected(_)) => return result,
+                Err(error) => last_error = Some(error),
+            },
+            () = sleep_until(deadline) => {
+                return Err(last_error.unwrap_or(StoreError::Unavailable(format!("no response within {timeout:?}"))));
+            }
+            () = sleep_until(resend_at) => {
+                attempts.push(send());
+                delay *= 2;
+                resend_at = Instant::now() + delay;
+            }
+        }
+    }
+}
+
+/// Fails unless `master_keys` include every key that `record` names.
+fn check_master_keys(record: &MasterKeyRecord, master_keys: &[Arc<SecretKey>]) -> Result<()> {
+    let own_ids = Vec::from_iter(master_keys.iter().map(|key| key.id()));
+    let Some(id) = record.previous_key_ids.iter().chain([&record.key_id]).find(|id| !own_ids.contains(id)) else {
+        return Ok(());
+    };
+    let hint = if *id == record.key_id { "" } else { " until `wakedisk tenant rewrap` has finished" };
+    Err(EngineError::KeyUnavailable(format!(
+        "wrong master key: the key store needs the one with id {id}{hint}, and this host's have the ids {own_ids:?}"
+    )))
+}
+
+impl KeyStore {
+    /// Fails for a wrong master key, and for a store that rejects reads. An outage must not keep a host from starting, and
+    /// a wrong key that it hides can neither read nor write a record.
+    pub async fn open(access: KeyStoreAccess, environment: Arc<dyn Environment>) -> Result<Arc<Self>> {
+        let KeyStoreAccess { backend, master_keys } = access;
+        let store = Self { backend, environment, master_keys: master_keys.clone().into(), is_probed: OnceCell::new() };
+        match store.get_object(MASTER_KEY_RECORD_KEY, START_TIMEOUT).await {
+            Ok(Some((bytes, _))) => check_master_keys(&decode_record(MASTER_KEY_RECORD_KEY, &bytes)?, &master_keys)?,
+            Ok(None) => match store.ensure_master_key_record().await {
+                Err(error @ EngineError::Store(_)) => {
+                    tracing::info!(%error, "this host cannot initialize the key store")
+                }
+                result => drop(result?),
+            },
+            Err(error @ StoreError::Rejected(_)) => return Err(describe_failure(error)),
+            Err(error) => tracing::warn!(%error, "the key store does not answer, so the master key is unverified"),
+        }
+        Ok(Arc::new(store))
+    }
+
+    /// Keeps the previous keys unless the key store shows that `master_keys` suffice.
+    pub(super) async fn replace_master_keys(&self, master_keys: Vec<Arc<SecretKey>>) -> Result<()> {
+        if let Some((record, _)) = self.read_object(MASTER_KEY_RECORD_KEY, COMMAND_TIMEOUT).await? {
+            check_master_keys(&record, &master_keys)?;
+        }
+        *self.master_keys.lock() = master_keys;
+        Ok(())
+    }
+
+    pub(super) fn list_master_key_ids(&self) -> Vec<KeyId> {
+        self.master_keys.lock().iter().map(|key| key.id()).collect()
+    }
+
+    fn find_master_key(&self, id: KeyId) -> Result<Arc<SecretKey>> {
+        let key = self.master_keys.lock().iter().find(|key| key.id() == id).cloned();
+        key.ok_or_else(|| EngineError::KeyUnavailable(format!("this host lacks the master key with id {id}")))
+    }
+
+    /// Returns the master keys' record, once it exists and this host has all of them.
+    pub(super) async fn ensure_master_key_record(&self) -> Result<MasterKeyRecord> {
+        let (nonce, key_id) = (self.environment.generate_random(), self.list_master_key_ids()[0]);
+        let first = MasterKeyRecord { nonce, key_id, previous_key_ids: Vec::new() };
+        let record = self.update_object(MASTER_KEY_RECORD_KEY, |old| Ok(old.unwrap_or_else(|| first.clone()))).await?;
+        check_master_keys(&record, &self.master_keys.lock()).map(|()| record)
+    }
+
+    /// Returns the cipher that wraps one version of one record.
+    pub(super) fn create_master_cipher(&self, id: KeyId) -> Result<SectionCipher> {
+        Ok(SectionCipher::new(self.find_master_key(id)?, self.environment.generate_id()))
+    }
+
+    /// `record` is not destroyed.
+    pub(super) fn unwrap_keys(&self, name: &TenantName, record: &TenantRecord) -> Result<Vec<Arc<SecretKey>>> {
+        let describe_error =
+            |cause: String| EngineError::KeyUnavailable(format!("cannot unwrap the keys of tenant {name}: {cause}"));
+        let id = record.get_master_key_id().ok_or_else(|| describe_error("they name no master key".to_owned()))?;
+        let master_key = self.find_master_key(id).map_err(|error| describe_error(error.to_string()))?;
+        record.unwrap_keys(name, &master_key).map_err(|error| describe_error(error.to_string()))
+    }
+
+    async fn get_object(&self, key: &str, timeout: Duration) -> Result<Option<(Bytes, ETag)>, StoreError> {
+        match read_with_retries(timeout, || self.backend.get(key, None)).await {
+            Err(StoreError::NotFound) => Ok(None),
+            result => result.map(|object| Some((object.bytes, object.etag))),
+        }
+    }
+
+    /// Fails with [`EngineError::Store`] exactly if the store has not answered.
+    async fn read_object<T: StoredObject>(&self, key: &str, timeout: Duration) -> Result<Option<(T, ETag)>> {
+        let object = self.get_object(key, timeout).await.map_err(describe_failure)?;
+        object.map(|(bytes, etag)| Ok((decode_record(key, &bytes)?, etag))).transpose()
+    }
+
+    /// Fails with [`EngineError::Store`] exactly if the store has not answered.
+    pub(super) async fn read_tenant(&self, name: &TenantName, timeout: Duration) -> Result<Option<TenantRecord>> {
+        Ok(self.read_object(&format_tenant_key(name), timeout).await?.map(|(record, _)| record))
+    }
+
+    pub(super) async fn list_tenant_keys(&self, after: Option<&str>, limit: usize) -> Result<ListPage> {
+        read_with_retries(COMMAND_TIMEOUT, || self.backend.list(TENANTS_PREFIX, after, limit))
+            .await
+            .map_err(describe_failure)
+    }
+
+    /// Swaps the object at `key` until `edit` leaves it unchanged, and returns that version. `edit` must be idempotent,
+    /// and draw a new nonce for each change.
+    pub(super) async fn update_object<T>(&self, key: &str, edit: impl Fn(Option<T>) -> Result<T>) -> Result<T>
+    where
+        T: StoredObject + Clone + PartialEq,
+    {
+        let (deadline, mut last_error) = (Instant::now() + COMMAND_TIMEOUT, None);
+        loop {
+            let (old, etag) = self.read_object::<T>(key, COMMAND_TIMEOUT).await?.unzip();
+            let new = edit(old.clone())?;
+            if old.as_ref() == Some(&new) {
+                return Ok(new);
+            } else if let Some(error) = last_error.take().filter(|_| Instant::now() >= deadline) {
+                return Err(describe_failure(error));
+            }
+            check_request_scope(&*self.environment)?;
+            self.probe_once().await?;
+            let condition = etag.map_or(PutCondition::Absent, PutCondition::Matches);
+            let write = self.backend.put(key, vec![encode_object(key, &new)], condition);
+            let timeout_error = StoreError::Unavailable(format!("no response within {COMMAND_TIMEOUT:?}"));
+            match tokio::time::timeout(COMMAND_TIMEOUT, write).await.unwrap_or(Err(timeout_error)) {
+                Ok(_) => return Ok(new),
+                Err(error @ StoreError::Rejected(_)) => return Err(describe_failure(error)),
+                Err(error) => last_error = Some(error),
+            }
+            tokio::time::sleep(self.environment.add_jitter(FIRST_RESEND_DELAY)).await;
+        }
+    }
+
+    async fn probe_once(&self) -> Result<()> {
+        let probe = || async { probe_store(&*self.backend, &*self.environment).await.map(drop) };
+        let result = self.is_probed.get_or_try_init(probe).await;
+        result.copied().map_err(|error| EngineError::Store(format!("this host cannot write to the key store: {error}")))
+    }
+}
+
+/// An unreadable record is a missing key. It says nothing about any disk's data.
+fn decode_record<T: StoredObject>(key: &str, bytes: &[u8]) -> Result<T> {
+    decode_object(key, bytes)
+        .map_err(|error| EngineError::KeyUnavailable(format!("object {key} of the key store is unreadable: {error}")))
+}

@@ -1,0 +1,116 @@
+//! Backups of the disks of tenants.
+
+use tokio::time::sleep;
+use wakedisk_api::{BackupRestoreRequest, CreateRequest, ErrorKind, ForkRequest, TenantState};
+use wakedisk_block::BLOCK_BYTES;
+use wakedisk_test_support::MemoryStore;
+
+use super::{HOUR, Options, Pair};
+
+const BLOCK_COUNT: u64 = 64;
+
+impl Pair {
+    /// Creates the tenant `name`, and a sleeping disk with that name that is full of data.
+    async fn create_tenant_disk(&self, name: &str, is_shared: bool) -> Vec<u8> {
+        let client = &self.source().client;
+        client.create_tenant(name, is_shared).await.unwrap();
+        let tenant = Some(name.to_owned());
+        let request = CreateRequest { size: BLOCK_COUNT * BLOCK_BYTES, labels: Default::default(), tenant };
+        client.create_disk_with(name, &request).await.unwrap();
+        self.update_disk(name, 0..BLOCK_COUNT).await
+    }
+
+    async fn get_target_state(&self, name: &str) -> TenantState {
+        self.target().client.get_tenant(name).await.unwrap().state
+    }
+}
+
+async fn start_pair() -> Pair {
+    Pair::start(Options { has_key_stores: [true; 2], ..Options::default() }).await
+}
+
+/// `content` is incompressible, so an unencrypted copy has it verbatim.
+fn has_plaintext(store: &MemoryStore, content: &[u8]) -> bool {
+    let mut objects = store.list_keys("").into_iter().filter_map(|key| store.get_object(&key));
+    objects.any(|object| object.windows(32).any(|window| *window == content[..32]))
+}
+
+#[tokio::test(start_paused = true)]
+async fn target_encrypts_the_disks_of_tenants_with_its_own_keys() {
+    let pair = start_pair().await;
+    let (plain, first) = (pair.create_disk("plain", BLOCK_COUNT).await, pair.create_tenant_disk("acme", false).await);
+    let base = pair.create_tenant_disk("base", true).await;
+    let request = ForkRequest { tenant: Some("acme".to_owned()), ..ForkRequest::new("fork") };
+    pair.source().client.fork_disk("base", None, &request).await.unwrap();
+    let fork = pair.update_disk("fork", 0..8).await;
+    pair.run_backup().await;
+    pair.source().client.rotate_tenant_key("acme").await.unwrap();
+    let second = pair.update_disk("acme", 0..8).await;
+    assert_eq!(pair.run_backup().await, 8);
+    assert_eq!(pair.verify_backup().await.problems, Vec::<String>::new());
+
+    let store = &pair.target_cluster.store;
+    assert!(has_plaintext(store, &plain));
+    assert!([&first, &second, &base, &fork].iter().all(|content| !has_plaintext(store, content)));
+    let [source, target] = [pair.source(), pair.target()].map(|host| &host.client);
+    assert_ne!(source.get_tenant("acme").await.unwrap().id, target.get_tenant("acme").await.unwrap().id);
+    pair.source().process.crash();
+    pair.assert_points("acme", &[&first, &second]).await;
+    pair.assert_points("fork", &[&fork]).await;
+    target.restore_backup("acme", &BackupRestoreRequest::default()).await.unwrap();
+    assert_eq!(target.get_disk_status("acme").await.unwrap().disk.tenant.as_deref(), Some("acme"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn target_without_a_key_store_reports_the_disks_of_tenants_and_stores_none() {
+    let pair = Pair::start(Options { has_key_stores: [true, false], ..Options::default() }).await;
+    let (plain, secret) = (pair.create_disk("plain", BLOCK_COUNT).await, pair.create_tenant_disk("acme", false).await);
+    let report = pair.try_run_backup().await;
+    assert!(report.behind.len() == 1 && format!("{report:?}").contains("--key-store"), "report={report:?}");
+    assert!(!has_plaintext(&pair.target_cluster.store, &secret));
+    pair.assert_points("plain", &[&plain]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn destruction_reaches_the_target_after_its_own_delay() {
+    let pair = start_pair().await;
+    let (content, other) =
+        (pair.create_tenant_disk("acme", false).await, pair.create_tenant_disk("other", false).await);
+    pair.run_backup().await;
+    let source = &pair.source().client;
+    source.disable_tenant("acme").await.unwrap();
+    pair.try_run_backup().await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Disabled);
+    source.enable_tenant("acme").await.unwrap();
+    pair.run_backup().await;
+    pair.assert_points("acme", &[&content]).await;
+
+    let id = source.disable_tenant("acme").await.unwrap().id;
+    sleep(HOUR).await;
+    source.destroy_tenant("acme", &id).await.unwrap();
+    pair.try_run_backup().await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Disabled);
+    sleep(HOUR).await;
+    pair.try_run_backup().await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Destroyed);
+    let error = pair.target().client.restore_backup("acme", &BackupRestoreRequest::default()).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::KeyUnavailable, "error={error}");
+    pair.assert_points("other", &[&other]).await;
+
+    source.purge_disk("acme", None).await.unwrap();
+    pair.run_backup().await;
+    sleep(25 * HOUR).await;
+    pair.run_backup().await;
+    assert_eq!(pair.list_replicas().await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_sources_key_leaves_the_backup_usable() {
+    let pair = start_pair().await;
+    let content = pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    pair.source_cluster.key_store.as_ref().unwrap().set_object("tenants/acme", None);
+    sleep(2 * HOUR).await;
+    pair.try_run_backup().await;
+    pair.assert_points("acme", &[&content]).await;
+}

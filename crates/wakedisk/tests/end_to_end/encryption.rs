@@ -1,0 +1,304 @@
+//! Disks of tenants: what is stored, master keys, and the `tenant` commands.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+
+use az::StrictAs;
+use bytes::Bytes;
+use rustix::process::{Resource, Rlimit, Signal};
+use wakedisk_block::BlockDevice;
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, LogServerConfig, StoreAccess, StoreConfig};
+use wakedisk_dev_store::Settings;
+use wakedisk_format::{SecretKey, TenantRecord, decode_object};
+use wakedisk_store::{Backend, PutCondition};
+
+use crate::fixture::*;
+use crate::local_cluster::read_json;
+
+const BLOCK_SIZE: usize = 4096;
+const PLAIN_MARKER: &[u8] = b"Public:7f3a91c2e5d04b68";
+const SECRET_MARKER: &[u8] = b"Secret:c41e08b7a96d25f3";
+
+fn create_config(host_count: usize) -> ClusterConfig {
+    let store = StoreConfig::InMemory(Settings { latency: "1ms..5ms".parse().unwrap(), ..Settings::default() });
+    ClusterConfig { host_count, store, has_key_store: true, ..ClusterConfig::new(BINARY) }
+}
+
+async fn start_fixture(config: ClusterConfig) -> Fixture {
+    Fixture::from_cluster(Cluster::start(config).await.unwrap())
+}
+
+fn build_command(fixture: &Fixture, host_index: usize, command_line: &str) -> std::process::Command {
+    fixture.build_client_command(host_index, &Vec::from_iter(command_line.split(' ')))
+}
+
+fn run_client(fixture: &Fixture, host_index: usize, command_line: &str) -> String {
+    read_stdout(&mut build_command(fixture, host_index, command_line))
+}
+
+async fn connect_disk(fixture: &Fixture, name: &str, host_index: usize) -> wakedisk_nbd::Client {
+    wakedisk_nbd::Client::connect(&fixture.wake_disk(name, host_index, true).await.uri).await.unwrap()
+}
+
+/// Returns random blocks that each start with `marker`. Compression leaves at least its first occurrence verbatim.
+fn generate_blocks(marker: &[u8], count: usize) -> Bytes {
+    let mut data = vec![0; count * BLOCK_SIZE];
+    rand::fill(&mut data[..]);
+    data.chunks_mut(BLOCK_SIZE).for_each(|block| block[..marker.len()].copy_from_slice(marker));
+    data.into()
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let list_entry = |entry: fs::DirEntry| match entry.file_type() {
+        Ok(kind) if kind.is_dir() => list_files(&entry.path()),
+        Ok(kind) if kind.is_file() => vec![entry.path()],
+        _ => Vec::new(),
+    };
+    entries.flat_map(list_entry).collect()
+}
+
+async fn read_objects(access: &StoreAccess) -> Vec<(String, Bytes)> {
+    let (backend, mut objects, mut after) = (access.connect().unwrap(), Vec::new(), None);
+    loop {
+        let page = backend.list("", after.as_deref(), 1000).await.unwrap();
+        for listed in page.objects {
+            objects.extend(backend.get(&listed.key, None).await.map(|object| (listed.key.clone(), object.bytes)));
+            after = Some(listed.key);
+        }
+        if !page.is_truncated {
+            return objects;
+        }
+    }
+}
+
+/// Returns the master key and the data keys of `acme`, each in binary and in hexadecimal.
+async fn read_keys(cluster: &Cluster) -> Vec<Vec<u8>> {
+    let mut keys = wakedisk_host::parse_master_keys(&fs::read(cluster.get_master_key_path()).unwrap()).unwrap();
+    let object = cluster.get_key_store_access().connect().unwrap().get("tenants/acme", None).await.unwrap();
+    let record: TenantRecord = decode_object("tenants/acme", &object.bytes).unwrap();
+    keys.extend(record.unwrap_keys(&"acme".parse().unwrap(), &keys[0]).unwrap());
+    let encode_key =
+        |key: &[u8]| [key.to_vec(), String::from_iter(key.iter().map(|byte| format!("{byte:02x}"))).into()];
+    SecretKey::export_keys(&keys).chunks(32).flat_map(encode_key).collect()
+}
+
+/// Asserts that no object, file or metric of `cluster` has [`SECRET_MARKER`] or a key. Returns the kinds of those that
+/// have [`PLAIN_MARKER`], which shows that the search would find the former.
+async fn search_cluster(cluster: &Cluster, has_log_stores: bool) -> BTreeSet<&'static str> {
+    let (mut items, main_access) = (Vec::new(), cluster.store_access());
+    for (key, bytes) in read_objects(main_access).await {
+        items.push((if key.starts_with("packs/") { "pack" } else { "commit" }, key, bytes));
+    }
+    for bucket in LOG_STORE_BUCKETS.iter().filter(|_| has_log_stores) {
+        let objects = read_objects(&StoreAccess { url: format!("s3://{bucket}"), ..main_access.clone() }).await;
+        items.extend(objects.into_iter().map(|(key, bytes)| ("log store", key, bytes)));
+    }
+    let records = read_objects(&cluster.get_key_store_access()).await;
+    items.extend(records.into_iter().map(|(key, bytes)| ("key store", key, bytes)));
+    for path in list_files(cluster.directory()).into_iter().filter(|path| *path != cluster.get_master_key_path()) {
+        let is_journal = cluster.log_servers().iter().any(|server| path.starts_with(server.get_data_directory()));
+        let kind = if is_journal { "log server" } else { "file" };
+        items.extend(fs::read(&path).map(|bytes| (kind, path.display().to_string(), bytes.into())));
+    }
+    for host in cluster.get_hosts() {
+        items.extend(host.client().get_metrics().await.map(|text| ("metrics", host.name().to_owned(), text.into())));
+    }
+    let secrets = [read_keys(cluster).await, vec![SECRET_MARKER.to_vec()]].concat();
+    let has_text = |bytes: &[u8], text: &[u8]| memchr::memmem::find(bytes, text).is_some();
+    for (kind, name, bytes) in &items {
+        assert_eq!(secrets.iter().position(|secret| has_text(bytes, secret)), None, "{kind} {name} has a secret");
+    }
+    items.iter().filter(|(.., bytes)| has_text(bytes, PLAIN_MARKER)).map(|(kind, ..)| *kind).collect()
+}
+
+/// Takes a tenant's disk and a plaintext one through every path that stores data. `log_kind` has their records.
+async fn check_stored_data(mut config: ClusterConfig, log_kind: &str) {
+    config.host_args.push("--cache-size=256M".to_owned());
+    config.host_variables.push(("RUST_LOG".to_owned(), "debug".to_owned()));
+    let (fixture, has_log_stores) = (start_fixture(config.clone()).await, config.log_store_count > 0);
+    let (mut kinds, mut disks) = (BTreeSet::new(), Vec::new());
+    let image_directory = tempfile::tempdir().unwrap();
+    run_client(&fixture, 0, "tenant create acme");
+    for (name, marker, flag) in [("plain", PLAIN_MARKER, ""), ("secret", SECRET_MARKER, " --tenant acme")] {
+        let (image, path) = (generate_blocks(marker, 4096), image_directory.path().join(name));
+        fs::write(&path, &image).unwrap();
+        run_client(&fixture, 0, &format!("import {name}-base {}{flag}", path.display()));
+        run_client(&fixture, 0, &format!("create {name} --from {name}-base"));
+        disks.push((name, marker, image.to_vec(), connect_disk(&fixture, name, 0).await));
+    }
+    let mut write_round = async |fixture: &Fixture, first_block: usize| {
+        for (_, marker, image, client) in &mut disks {
+            assert!(client.read(0, image.len()).await.unwrap() == *image);
+            // A flush of 6 MiB goes to a pack, and the others to the log.
+            for (block, count) in [(first_block, 1536)].into_iter().chain((0..40).map(|index| (index * 100, 2))) {
+                let data = generate_blocks(marker, count);
+                image[block * BLOCK_SIZE..][..data.len()].copy_from_slice(&data);
+                client.write_fua((block * BLOCK_SIZE).strict_as(), data).await.unwrap();
+            }
+        }
+        kinds.extend(search_cluster(&fixture.cluster, has_log_stores).await);
+    };
+    write_round(&fixture, 0).await;
+    run_client(&fixture, 1, "tenant rotate acme");
+    fixture.get_host(0).upgrade().await.unwrap();
+    write_round(&fixture, 1500).await;
+    fixture.get_host(0).kill();
+    for (name, _, image, _) in &disks {
+        assert!(connect_disk(&fixture, name, 1).await.read(0, image.len()).await.unwrap() == *image);
+        run_client(&fixture, 1, &format!("sleep {name}"));
+        run_client(&fixture, 1, &format!("delete {name}-base --purge"));
+    }
+    kinds.extend(search_cluster(&fixture.cluster, has_log_stores).await);
+    for command_line in ["gc", "gc", "fsck --verify-data"] {
+        run_client(&fixture, 1, command_line);
+    }
+    assert!(read_metric(fixture.get_host(1).client(), "gc_moved_bytes_total").await > 0.0);
+    kinds.extend(search_cluster(&fixture.cluster, has_log_stores).await);
+    assert!(kinds.is_superset(&["pack", "file", log_kind].into()), "kinds={kinds:?}");
+
+    let target_config = ClusterConfig { host_count: 1, log_store_count: 0, ..config };
+    let target = Fixture::from_cluster(fixture.cluster.start_backup_target(target_config).await.unwrap());
+    run_client(&target, 0, "backup run");
+    for (name, _, image, _) in &disks {
+        let path = image_directory.path().join(format!("{name}-restored"));
+        run_client(&target, 0, &format!("backup restore {name}"));
+        run_client(&target, 0, &format!("export {name} {}", path.display()));
+        assert!(fs::read(path).unwrap() == *image);
+    }
+    assert!(search_cluster(&target.cluster, false).await.contains("pack"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_no_plaintext_and_no_key_with_the_main_bucket() {
+    check_stored_data(create_config(2), "commit").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_no_plaintext_and_no_key_with_log_stores() {
+    check_stored_data(ClusterConfig { log_store_count: 3, ..create_config(2) }, "log store").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_no_plaintext_and_no_key_with_log_servers() {
+    let log_servers = LogServerConfig { count: 3, capacity_bytes: 128 << 20, ..LogServerConfig::default() };
+    check_stored_data(ClusterConfig { log_servers, ..create_config(2) }, "log server").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flush_survives_the_loss_of_its_host_while_its_key_is_missing() {
+    let fixture = start_fixture(create_config(2)).await;
+    run_client(&fixture, 0, "tenant create acme");
+    run_client(&fixture, 0, "create disk --size 1G --tenant acme");
+    let guests = [fixture.connect_guest("disk", 0, false).await, fixture.create_guest("plain", 0).await];
+    let key_store = fixture.cluster.get_key_store_access().connect().unwrap();
+    let record = key_store.get("tenants/acme", None).await.unwrap().bytes;
+    key_store.delete(&["tenants/acme".to_owned()]).await.unwrap();
+    let get_count = async || read_metric(fixture.get_host(0).client(), "tenant_keys_unavailable").await;
+    wait_until("the detection of the missing key", async || get_count().await == 1.0).await;
+    for guest in &guests {
+        write_and_flush(guest, 0, 8).await;
+    }
+    fixture.destroy_host(&guests);
+
+    fixture.take_over(&guests[1..], 1).await;
+    for command_line in ["wake disk --force", "accept-checkpoint disk --discard-flushes", "delete disk"] {
+        assert_fails_with(&mut build_command(&fixture, 1, command_line), "does not exist in the key store");
+    }
+    for command_line in ["tenant create acme", "create second --size 1G --tenant acme"] {
+        assert_fails_with(&mut build_command(&fixture, 1, command_line), "restore its object tenants/acme");
+    }
+    assert!(run_client(&fixture, 1, "status disk").contains("key store"));
+    run_client(&fixture, 1, "gc");
+    assert_eq!(read_json(&mut build_command(&fixture, 1, "fsck --verify-data"))["keyless_disk_count"], 1);
+
+    key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
+    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake disk")).status.success()).await;
+    fixture.take_over(&guests[..1], 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn destroys_only_a_disabled_tenant_with_the_given_id() {
+    let host_args = ["--tenant-destroy-delay=0", "--require-encryption"].map(str::to_owned).to_vec();
+    let fixture = start_fixture(ClusterConfig { host_args, ..create_config(1) }).await;
+    let assert_refused = |line: &str, expected| assert_fails_with(&mut build_command(&fixture, 0, line), expected);
+    assert_refused("create plain --size 1G", "require-encryption");
+    assert_refused("create disk --size 1G --tenant acme", "does not exist");
+    let mut ids = Vec::new();
+    for name in ["acme", "acne"] {
+        let tenant = read_json(&mut build_command(&fixture, 0, &format!("tenant create {name}")));
+        ids.push(tenant["id"].as_str().unwrap().to_owned());
+        run_client(&fixture, 0, &format!("create {name} --size 1G --tenant {name}"));
+        connect_disk(&fixture, name, 0).await.write(0, name.into()).await.unwrap();
+        assert_refused(&format!("tenant destroy {name} --id {}", ids.last().unwrap()), "tenant disable");
+        run_client(&fixture, 0, &format!("tenant disable {name}"));
+        assert_refused(&format!("wake {name}"), "is disabled");
+    }
+    assert_refused("create fork --from acme --tenant acne", "is disabled");
+    assert_refused(&format!("tenant destroy acne --id {}", ids[0]), "is unchanged");
+    for _ in 0..2 {
+        run_client(&fixture, 0, &format!("tenant destroy acme --id {}", ids[0]));
+    }
+    for command_line in ["tenant enable acme", "tenant create acme", "tenant rotate acme", "wake acme"] {
+        assert_refused(command_line, "is destroyed");
+    }
+    run_client(&fixture, 0, "delete acme --purge");
+    run_client(&fixture, 0, "tenant enable acne");
+    assert_eq!(connect_disk(&fixture, "acne", 0).await.read(0, 4).await.unwrap(), "acne");
+    let list = run_client(&fixture, 0, "tenant list");
+    assert!(list.contains("destroyed") && list.contains("enabled"), "{list}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rewraps_under_a_running_guest_and_refuses_the_previous_master_key() {
+    let fixture = start_fixture(create_config(1)).await;
+    let (host, path) = (fixture.get_host(0), fixture.cluster.get_master_key_path());
+    run_client(&fixture, 0, "tenant create acme");
+    run_client(&fixture, 0, "create disk --size 1G --tenant acme");
+    let guest = fixture.connect_guest("disk", 0, false).await;
+    write_and_flush(&guest, 0, 8).await;
+    let (old_key, new_key) = (fs::read_to_string(&path).unwrap(), "5e".repeat(32));
+    let wait_for_log =
+        async |text: &str| wait_until(text, async || host.get_process().read_log_tail().contains(text)).await;
+    fs::write(&path, &new_key).unwrap();
+    wait_for_log("keeping the previous master keys: wrong master key").await;
+    assert!(!host.spawn_successor(&[]).unwrap().wait_for_exit(TIMEOUT).await.unwrap().success());
+    fs::write(&path, format!("{new_key}\n{old_key}")).unwrap();
+    host.get_process().send_signal(Signal::HUP).unwrap();
+    wait_for_log("reloaded the master keys").await;
+    assert!(run_client(&fixture, 0, "tenant rewrap").contains("rewrapped 1 "));
+    write_and_flush(&guest, 8, 8).await;
+
+    fs::write(&path, &old_key).unwrap();
+    let error = fixture.cluster.add_host(&[]).await.err().unwrap().to_string();
+    assert!(error.contains("wrong master key") && !error.contains(old_key.trim()), "{error}");
+    fs::write(&path, &new_key).unwrap();
+    fixture.cluster.add_host(&[]).await.unwrap();
+    let guests = [guest];
+    fixture.destroy_host(&guests);
+    fixture.take_over(&guests, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn master_key_command_supplies_the_key_and_the_host_writes_no_core_dump() {
+    let store_cluster = Cluster::start(create_config(0)).await.unwrap();
+    let store = StoreConfig::External(store_cluster.store_access().clone());
+    let cluster = Cluster::start(ClusterConfig { has_key_store: false, store, ..create_config(0) }).await.unwrap();
+    let key = "c7".repeat(32);
+    let key_store_flag = format!("--key-store={}", cluster.get_key_store_access().url);
+    for (command, expected) in [("exit 3", "exit status: 3"), (&format!("echo x{key}"), "line 1 is not 64 hexadecimal")]
+    {
+        let result = cluster.add_host(&[&key_store_flag, &format!("--master-key-command={command}")]).await;
+        let error = result.err().unwrap().to_string();
+        assert!(error.contains(expected) && !error.contains(&key), "{error}");
+    }
+    let host = cluster.add_host(&[&key_store_flag, &format!("--master-key-command=echo {key}")]).await.unwrap();
+    host.client().create_tenant("acme", false).await.unwrap();
+    let (process, limit) = (host.get_process(), rustix::process::getrlimit(Resource::Core).maximum);
+    let pid = rustix::process::Pid::from_raw(process.pid().strict_as());
+    rustix::process::prlimit(pid, Resource::Core, Rlimit { current: limit, maximum: limit }).ok();
+    process.send_signal(Signal::ABORT).unwrap();
+    assert!(!process.wait_for_exit(TIMEOUT).await.unwrap().core_dumped());
+}

@@ -1,0 +1,34 @@
+# Encryption with keys for each tenant
+
+## Problem
+
+A customer's data must be unreadable without its key, in every place that stores it, and must become unreadable on request. A key that is
+missing for a while must not be mistaken for damage, since damage lets an operator discard a log.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where to encrypt | In sections, after compression. The checksum covers the ciphertext, so log servers, fsck and the choice of an intact copy need no key | XTS at the block layer: no compression and no authentication. Whole objects: no range reads |
+| Nonces | AES-256-GCM from `aws-lc-rs` under an HMAC subkey for each random salt and context, for 40 bytes a section | Nonces from record ids, which a replaced holder or a restored bucket repeats. Random 96-bit nonces, which limit a key to 2^32 sections: five days at 10,000 flushes/s |
+| Key ids | Fingerprints | Version numbers: after a restore of an old record, a second key with the same number would look like damage |
+| Where keys are | A second bucket | The main bucket, of which any copy or old version would undo `destroy` |
+| Who writes the key store | The host that gets a `tenant` command, so that tokens and the audit log apply | The CLI, which would need the master key |
+| Rotation | Publish the key, wait 2.5 s, activate it | One swap: a takeover with a 2 s old record would lack the key of the newest flushes |
+| A lost record | A marker in the main bucket makes `create` and `rewrap` refuse | Creating the tenant again: restoring the old record would then erase the new key |
+| A missing record of an awake disk | The guest continues | Sleeping it, which turns a mistake in the key store into an outage |
+| Shared tenants | Cannot be disabled or destroyed | A search for other tenants' forks, which races with new ones |
+| `destroy` | Needs the tenant's id and 7 days in the disabled state; names are never reused | A prompt, which scripts skip |
+| Backups | The target has its own keys, and follows the source's state after its own delay | The source's keys: the backup would not survive the loss of the source's key store, or a stolen admin token |
+| Core dumps | The process is not dumpable once it has a master key | Excluding the keys' pages, which misses their copies on stacks and in the cipher library |
+
+## The cache
+
+The cache has 8 bytes of checksum for each block, and a hit should cost about 2 µs. An AEAD would need 16 bytes for its tag and a nonce for each entry, and
+`aws-lc-rs` verifies no shorter tag. The checksum was already an AEGIS MAC, so a tenant's blocks use it as a synthetic IV for an AEGIS keystream, both
+under keys of the tenant. That is the SIV construction, composed here from the `aegis` crate's primitives; it has had no external review. A forgery succeeds
+with probability 2^-64 for each read. The keys do not depend on the process, so a hand-over passes ciphertext.
+
+## Write journals
+
+A host's write journal is plaintext. It is on a tmpfs, so it is memory like the dirty blocks that it mirrors.
