@@ -17,3 +17,7 @@ accepted: a shortage at that step still ends its guest, as does any shortage of 
 
 **Open.** An independent test of the fix showed the block device's case, with `guests/descriptor_shortage_ends_block_device.py`. The device stayed connected, and a read still
 hung 20 s after `sleep --discard-unflushed`. The step that failed there precedes any connection to the kernel, so it could be repeated.
+
+**It returned in 0.5.0.** Hedged writes left 130 more idle connections, and the script failed twice, with 9 and 10 disks that were not resumed. The
+retries had only narrowed the bug: the concurrency limits of the store's request classes added up to 5,000 whatever `RLIMIT_NOFILE` was. They now shrink with it,
+so store connections take about a third. The test is `leaves_half_of_a_low_descriptor_limit_free`.

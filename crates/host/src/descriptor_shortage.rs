@@ -1,6 +1,6 @@
 //! Repeats the steps of a graceful stop that find no free file descriptor.
 //!
-//! Store connections can use all of `RLIMIT_NOFILE` while guests read. They are closed after an idle timeout.
+//! Guests and store connections together can use all of `RLIMIT_NOFILE`. The latter are closed after an idle timeout.
 
 use std::io;
 use std::time::Duration;

@@ -5,7 +5,7 @@ mod worker_pool;
 use std::pin::Pin;
 use std::time::Duration;
 
-use az::StrictAs;
+use az::{SaturatingAs, StrictAs};
 use tokio::sync::oneshot;
 
 use self::worker_pool::WorkerPool;
@@ -34,6 +34,11 @@ pub trait Environment: Send + Sync + 'static {
 
     /// Keys and salts come from it, so outside tests it is cryptographically secure.
     fn generate_random(&self) -> u64;
+
+    /// The number of file descriptors that the process may have open.
+    fn get_descriptor_limit(&self) -> usize {
+        usize::MAX
+    }
 
     fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);
 
@@ -117,6 +122,11 @@ impl SystemEnvironment {
 }
 
 impl Environment for SystemEnvironment {
+    fn get_descriptor_limit(&self) -> usize {
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        limit.unwrap_or(u64::MAX).saturating_as()
+    }
+
     fn get_boot_time(&self) -> Duration {
         let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
         Duration::new(time.tv_sec.strict_as::<u64>(), time.tv_nsec.strict_as::<u32>())

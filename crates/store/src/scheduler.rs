@@ -14,6 +14,9 @@ use crate::throttle::Throttle;
 
 /// A write of GC waits for the end of a run of 503s for at most this many further throttle delays.
 const MAX_GC_DELAY_COUNT: usize = 20;
+/// From this `RLIMIT_NOFILE` on, every class has its full concurrency limit. Their sum is a third of it.
+const FULL_DESCRIPTOR_LIMIT: usize = 16384;
+const MIN_CONCURRENCY_LIMIT: usize = 16;
 
 /// What a request is for. Each class has its own concurrency limit, so no class queues behind another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,14 +53,21 @@ impl Class {
             [self as usize]
     }
 
-    fn get_concurrency_limit(self) -> usize {
-        match self {
+    /// Each request needs a connection, so the limits shrink with `descriptor_limit`, and leave most of it to guests.
+    fn get_concurrency_limit(self, descriptor_limit: usize) -> usize {
+        let full_limit = match self {
             Self::Heartbeat | Self::Stream => 64,
             Self::Commit | Self::Checkpoint | Self::Gc => 256,
             Self::DemandRead | Self::Scan => 1024,
             // A takeover reads all slots of a full log in one round trip.
             Self::Control => 2048,
             Self::Prefetch => 192,
+        };
+        match self {
+            // Their pacers keep them far below the limit, and a flush must not wait for it.
+            Self::Heartbeat | Self::Commit => full_limit,
+            _ => (full_limit * descriptor_limit.min(FULL_DESCRIPTOR_LIMIT) / FULL_DESCRIPTOR_LIMIT)
+                .max(MIN_CONCURRENCY_LIMIT),
         }
     }
 
@@ -137,16 +147,18 @@ pub(crate) struct Scheduler {
     heartbeat_writes: Arc<Mutex<ClassQueue>>,
     throttles: [Mutex<Throttle>; 2],
     write_throttled_at: Mutex<Instant>,
+    descriptor_limit: usize,
 }
 
 impl Scheduler {
-    pub fn new() -> Self {
+    pub fn new(descriptor_limit: usize) -> Self {
         let throttles = std::array::from_fn(|_| Mutex::new(Throttle::new()));
         Self {
             queues: Default::default(),
             heartbeat_writes: Arc::default(),
             throttles,
             write_throttled_at: Instant::now().into(),
+            descriptor_limit,
         }
     }
 
@@ -173,7 +185,7 @@ impl Scheduler {
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = shared_queue.lock();
-            if queue.running_count < class.get_concurrency_limit() {
+            if queue.running_count < class.get_concurrency_limit(self.descriptor_limit) {
                 queue.running_count += 1;
                 drop(sender.send(Permit { queue: Some(shared_queue.clone()), class }));
             } else {
@@ -214,8 +226,21 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn leaves_half_of_a_low_descriptor_limit_free() {
+        for descriptor_limit in [1024, 4096, FULL_DESCRIPTOR_LIMIT] {
+            let (scheduler, mut permits) = (Scheduler::new(descriptor_limit), Vec::new());
+            for class in Class::ALL.into_iter().filter(|class| !matches!(class, Class::Heartbeat | Class::Commit)) {
+                let acquire_permit = || scheduler.acquire_permit(class.into(), Direction::Read);
+                permits.extend(std::iter::from_fn(|| tokio::task::unconstrained(acquire_permit()).now_or_never()));
+            }
+            let expected = descriptor_limit / 4..descriptor_limit / 2;
+            assert!(expected.contains(&permits.len()), "{} permits, expected {expected:?}", permits.len());
+        }
+    }
+
+    #[tokio::test]
     async fn admits_owners_round_robin_and_skips_cancelled_waiters() {
-        let scheduler = Scheduler::new();
+        let scheduler = Scheduler::new(usize::MAX);
         let acquire =
             |owner| Box::pin(scheduler.acquire_permit(Requester { class: Class::Stream, owner }, Direction::Write));
         let mut running = futures::future::join_all((0..64).map(|_| acquire(1))).await;
@@ -231,16 +256,16 @@ mod tests {
 
     #[tokio::test]
     async fn heartbeat_does_not_wait_for_reads_of_its_class() {
-        let scheduler = Scheduler::new();
+        let scheduler = Scheduler::new(usize::MAX);
         let acquire = |direction| scheduler.acquire_permit(Class::Heartbeat.into(), direction).now_or_never();
         let reads = Vec::from_iter(std::iter::from_fn(|| acquire(Direction::Read)));
-        assert_eq!(reads.len(), Class::Heartbeat.get_concurrency_limit());
+        assert_eq!(reads.len(), Class::Heartbeat.get_concurrency_limit(usize::MAX));
         assert!(acquire(Direction::Write).is_some());
     }
 
     #[tokio::test(start_paused = true)]
     async fn throttles_reads_and_writes_separately() {
-        let scheduler = Scheduler::new();
+        let scheduler = Scheduler::new(usize::MAX);
         (0..100).for_each(|index| scheduler.record_response(Direction::Write, index % 2 == 0));
         assert!(scheduler.get_throttle_factor(Direction::Write) > 2.0);
         assert_eq!(scheduler.get_throttle_factor(Direction::Read), 1.0);
