@@ -9,17 +9,33 @@ use crate::{BLOCK_SIZE, RecordId};
 
 /// A block has one feature for each segment of this size.
 const SEGMENT_SIZE: usize = 512;
-const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The words that start in this part of a segment are hashed. It is a whole number of vectors.
+const HASHED_SIZE: usize = SEGMENT_SIZE - 32;
+const HASH_MULTIPLIERS: [u32; 2] = [0x9e37_79b1, 0x85eb_ca77];
+/// The hash of a word of zeros.
+const NO_FEATURE: u32 = u32::MAX;
 /// After this many consecutive blocks without a reference, the next `BYPASS_BLOCK_COUNT` are neither searched nor kept.
 const MAX_UNMATCHED_BLOCK_COUNT: usize = 128;
 const BYPASS_BLOCK_COUNT: usize = 1024;
 
-/// Returns the minimum hash of the nonzero words of each segment. Words at every offset count, so data that has moved
-/// by any number of bytes keeps most of its features.
-fn compute_features(block: &[u8]) -> impl Iterator<Item = u64> {
-    let hash_word = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(HASH_MULTIPLIER).wrapping_sub(1);
-    let segments = block.as_chunks::<SEGMENT_SIZE>().0.iter().filter(|segment| **segment != [0; SEGMENT_SIZE]);
-    segments.map(move |segment| segment.array_windows().map(hash_word).fold(u64::MAX, u64::min))
+/// Returns the minimum hash of the nonzero 8-byte words of each segment, or `NO_FEATURE`. Words at every offset count, so
+/// data that has moved by any number of bytes keeps most of its features.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn compute_features(block: &[u8]) -> [u32; BLOCK_SIZE / SEGMENT_SIZE] {
+    let mut features = [NO_FEATURE; BLOCK_SIZE / SEGMENT_SIZE];
+    for (feature, segment) in features.iter_mut().zip(block.as_chunks::<SEGMENT_SIZE>().0) {
+        // Each offset modulo 4 gives a loop over consecutive halves of words, which the compiler vectorizes.
+        for offset in 0..4 {
+            let low_halves = segment[offset..][..HASHED_SIZE].as_chunks().0;
+            let high_halves = segment[offset + 4..][..HASHED_SIZE].as_chunks().0;
+            for (low, high) in low_halves.iter().zip(high_halves) {
+                let low = u32::from_le_bytes(*low).wrapping_mul(HASH_MULTIPLIERS[0]);
+                let high = u32::from_le_bytes(*high).wrapping_mul(HASH_MULTIPLIERS[1]);
+                *feature = (*feature).min(low.wrapping_add(high).wrapping_sub(1));
+            }
+        }
+    }
+    features
 }
 
 /// The blocks of the newest consecutive records of one disk.
@@ -31,7 +47,7 @@ pub struct RecordWindow {
     /// Each block with the generation of its record, oldest first.
     blocks: Vec<(u64, Bytes)>,
     /// The index in `blocks` of the newest block with each feature.
-    index_by_feature: FxHashMap<u64, usize>,
+    index_by_feature: FxHashMap<u32, u16>,
     /// The blocks and extents of the records.
     entry_count: usize,
     unmatched_block_count: usize,
@@ -61,9 +77,9 @@ impl RecordWindow {
         }
         let (earlier_count, mut indices) = (self.blocks.len(), Vec::new());
         for (_, data) in &record.blocks {
-            for feature in compute_features(data) {
-                let previous = self.index_by_feature.insert(feature, self.blocks.len());
-                indices.extend(previous.filter(|index| *index < earlier_count));
+            for feature in compute_features(data).into_iter().filter(|feature| *feature != NO_FEATURE) {
+                let previous = self.index_by_feature.insert(feature, self.blocks.len().strict_as());
+                indices.extend(previous.map(usize::from).filter(|index| *index < earlier_count));
             }
             self.blocks.push((id.generation, data.clone()));
         }
