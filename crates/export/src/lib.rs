@@ -19,6 +19,7 @@ pub use listener::{Connection, DetachedServer, Listener, SessionState, Shutdown}
 pub use socket_file::SocketFile;
 pub use transmission_lock::{TransmissionGuard, TransmissionLock, is_peer_closed};
 pub use uri::{format_socket_uri, parse_socket_path};
+pub use wakedisk_executor::{Spawner, spawn_task};
 
 /// Larger requests run as tasks of their own, so that one connection can use several cores.
 pub const MAX_INLINE_SIZE: usize = 128 << 10;

@@ -18,6 +18,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::descriptor::Descriptor;
 use crate::socket_file::SocketFile;
+use wakedisk_executor::spawn_task;
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 16;
@@ -128,11 +129,8 @@ impl<S: SessionState> Listener<S> {
             }
         }
         if let Some(socket) = socket {
-            connections.tasks.spawn(connections.share().accept_connections(
-                socket,
-                replacement_receiver,
-                serve_connection,
-            ));
+            let task = connections.share().accept_connections(socket, replacement_receiver, serve_connection);
+            spawn_task(connections.tasks.track_future(task));
         }
         connections.tasks.close();
         Ok(Self { path, connections, replacements })
@@ -178,13 +176,13 @@ impl<S: SessionState> Connections<S> {
 
     fn spawn_connection(&self, path: &Path, connection: impl Future<Output = io::Result<Option<S>>> + Send + 'static) {
         let (path, detached) = (path.to_owned(), self.detached.clone());
-        self.tasks.spawn(async move {
+        spawn_task(self.tasks.track_future(async move {
             match connection.await {
                 Ok(Some(session)) if session.is_transmitting() => detached.lock().session = Some(session),
                 Ok(Some(session)) => detached.lock().handshakes.push(session),
                 result => log_connection_end(&path, result.map(drop)),
             }
-        });
+        }));
     }
 
     async fn accept_connections<F>(

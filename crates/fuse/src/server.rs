@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Descriptor, InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
+use wakedisk_export::{Descriptor, InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, spawn_task};
 
 use crate::connection::Connection;
 use crate::file::{DeviceFile, FileOptions, PendingRequest, Status};
@@ -91,11 +91,11 @@ impl Server {
             task: TaskTracker::new(),
         };
         let (session, shutdown) = (server.session.clone(), server.shutdown.clone());
-        server.task.spawn(async move {
+        spawn_task(server.task.track_future(async move {
             let renewal = shutdown.run_until_cancelled(renew_leases(&mounts, &session));
             let serve_and_stop = serve_requests(connection, file, &shutdown).map(|()| shutdown.cancel());
             futures::join!(serve_and_stop, renewal);
-        });
+        }));
         server.task.close();
         // A crash can have separated a resize from its announcement.
         server.announce_size();
@@ -207,7 +207,7 @@ impl InFlight {
         self.byte_count += byte_count;
         self.requests.push(match byte_count <= MAX_INLINE_SIZE {
             true => completion.map(move |()| byte_count).boxed(),
-            false => tokio::spawn(completion).map(move |_| byte_count).boxed(),
+            false => spawn_task(completion).map(move |_| byte_count).boxed(),
         });
     }
 }

@@ -16,7 +16,7 @@ use wakedisk_fuse::{FileOptions, MountClient, Owner, Server, Session};
 use crate::access::allow_search;
 use crate::descriptor_shortage::retry_during_shortage;
 use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
-use crate::runtime::GUEST_RUNTIME;
+use crate::runtime::GUEST_EXECUTOR;
 use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions};
 
@@ -43,7 +43,7 @@ fn start_server(
     device: &Arc<dyn BlockDevice>,
     options: FileOptions,
 ) -> anyhow::Result<Arc<Server>> {
-    let _context = GUEST_RUNTIME.enter();
+    let _context = GUEST_EXECUTOR.enter();
     Ok(Arc::new(Server::start(session, mounts.clone(), device.clone(), options)?))
 }
 

@@ -54,7 +54,7 @@ pub use mount_service::{MountServiceArgs, run_mount_service};
 pub use process::run;
 pub use restart::{resume_export, resume_exports, shut_down};
 pub use routes::{AUDIT_TARGET, build_router};
-pub use runtime::build_runtime;
+pub use runtime::build_engine_runtime;
 pub use settings::parse_master_keys;
 pub use signals::TerminationSignals;
 pub use sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};

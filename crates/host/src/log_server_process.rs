@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Router, middleware};
+use clap::builder::BoolishValueParser;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_api::parse_size;
@@ -46,6 +47,9 @@ pub struct LogServerArgs {
     /// Address that serves /metrics and /healthz over HTTP, with the same tokens and TLS files [default: none]
     #[arg(long, env = "WAKEDISK_METRICS_LISTEN", value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
+    /// Sleep instead of polling a busy connection for up to 0.5 ms. It saves CPU time, and adds about 0.1 ms to a flush
+    #[arg(long, env = "WAKEDISK_NO_BUSY_POLLING", value_parser = BoolishValueParser::new())]
+    no_busy_polling: bool,
     #[command(flatten)]
     api: ApiSettings,
 }
@@ -100,6 +104,9 @@ pub async fn run_log_server(args: LogServerArgs) -> anyhow::Result<()> {
     let journal = journal.with_context(|| format!("cannot use --data-dir {}", args.data_dir.display()))?;
     let status = journal.get_status();
     let service = Service::new(journal, credentials.clone());
+    if args.no_busy_polling {
+        service.disable_polling();
+    }
     let listener = socket.listen(LISTEN_BACKLOG).context("cannot listen on --listen")?;
     if let Some(socket) = metrics_socket {
         start_metrics_server(socket, service.clone(), &credentials).context("cannot listen on --metrics-listen")?;

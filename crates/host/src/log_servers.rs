@@ -1,13 +1,15 @@
 //! The settings of this host's log servers, and their clients.
 
 use anyhow::{anyhow, ensure};
+use clap::builder::BoolishValueParser;
 use sha2::{Digest, Sha256};
 use wakedisk_api::trim_setting;
 use wakedisk_engine::{BucketId, SERVER_GROUP_SIZES};
+use wakedisk_executor::Spawner;
 use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_log_server::client::ClientCredentials;
 
-use crate::runtime::GUEST_RUNTIME;
+use crate::runtime::GUEST_EXECUTOR;
 
 /// The host asks each server for its status every second.
 const MAX_SERVER_COUNT: usize = 256;
@@ -19,6 +21,9 @@ pub struct LogServerSettings {
     /// Log server, with which a flush takes about 1 ms. Give any number in each of three zones
     #[arg(long, env = "WAKEDISK_LOG_SERVER", value_name = "tls://HOST:PORT", value_delimiter = ',')]
     log_server: Vec<String>,
+    /// With log servers, sleep instead of polling for up to 0.5 ms. It saves up to one core, and adds about 0.1 ms to a flush
+    #[arg(long, env = "WAKEDISK_NO_BUSY_POLLING", value_parser = BoolishValueParser::new())]
+    pub no_busy_polling: bool,
 }
 
 impl LogServerSettings {
@@ -42,7 +47,8 @@ impl LogServerSettings {
 
 /// The answers of the servers are read on the guests' threads, so that a flush is answered without waking another.
 pub fn create_server_connector(credentials: impl ClientCredentials) -> LogServerConnector {
-    wakedisk_log_server::client::create_connector(GUEST_RUNTIME.handle().clone(), credentials)
+    let spawner = Spawner::Executor(&GUEST_EXECUTOR);
+    wakedisk_log_server::client::create_connector(move |task| spawner.spawn_task(task), credentials)
 }
 
 /// `store_name` identifies the main bucket by its address, which differs from that of every copy.

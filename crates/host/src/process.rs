@@ -30,6 +30,7 @@ use crate::handover::{
 use crate::log_servers::create_server_connector;
 use crate::log_stores::create_connector;
 use crate::routes::RequestGate;
+use crate::runtime::GUEST_EXECUTOR;
 use crate::settings::Settings;
 use crate::signals::{ABORT_MESSAGE, TerminationSignals, get_forwarded_signal};
 use crate::socket_directory::{SocketDirectory, refuse_block_devices};
@@ -281,6 +282,9 @@ async fn start_daemon(
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_server_connector = create_server_connector(credentials.clone());
     let engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
+    if !engine.log_servers.is_empty() && !settings.log_servers.no_busy_polling {
+        GUEST_EXECUTOR.enable_polling();
+    }
     let directory = match inherited {
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,

@@ -18,7 +18,7 @@ use crate::descriptor_shortage::retry_during_shortage;
 use crate::file_export::{FileExport, remove_mount};
 use crate::mount_service::create_mount_client;
 use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
-use crate::runtime::GUEST_RUNTIME;
+use crate::runtime::GUEST_EXECUTOR;
 use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
 
@@ -34,7 +34,7 @@ pub struct UnixSockets {
 impl UnixSockets {
     /// Without `mount_socket`, starts a mount service when a file needs one.
     pub fn new(directory: SocketDirectory, mount_socket: Option<PathBuf>) -> Self {
-        LazyLock::force(&GUEST_RUNTIME);
+        LazyLock::force(&GUEST_EXECUTOR);
         let mounts = Arc::new(create_mount_client(directory.path(), mount_socket));
         Self { directory: Arc::new(directory), mounts }
     }
@@ -158,7 +158,7 @@ enum Server {
 }
 
 impl Server {
-    /// Continues `predecessor`, or else listens at `path`. The connections run on `GUEST_RUNTIME`.
+    /// Continues `predecessor`, or else listens at `path`. The connections run on `GUEST_EXECUTOR`.
     fn start(
         path: &Path,
         name: &str,
@@ -166,7 +166,7 @@ impl Server {
         device: Arc<dyn BlockDevice>,
         predecessor: Option<DetachedSocket>,
     ) -> std::io::Result<Self> {
-        let _context = GUEST_RUNTIME.enter();
+        let _context = GUEST_EXECUTOR.enter();
         match predecessor {
             Some(DetachedSocket::Nbd(server)) => {
                 wakedisk_nbd::Server::start(path, name, device, Some(server)).map(Self::Nbd)

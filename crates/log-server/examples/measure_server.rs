@@ -223,9 +223,7 @@ async fn main() -> anyhow::Result<()> {
         (Service::new(journal, credentials.clone()), tokio::net::TcpListener::bind("127.0.0.1:0").await?);
     let url = format!("{}://{}", if args.tls { "tls" } else { "tcp" }, listener.local_addr()?);
     tokio::spawn(async move { service.serve(listener, std::future::pending::<()>()).await });
-    let connect = move || {
-        create_connector(tokio::runtime::Handle::current(), credentials.clone())(&url).expect("the URL is valid")
-    };
+    let connect = move || create_connector(tokio::spawn, credentials.clone())(&url).expect("the URL is valid");
     let (client, read_bytes) = (connect(), Arc::new(AtomicU64::new(0)));
     for summary in client.list_streams(0).await? {
         client.delete_stream(summary.stream).await?;

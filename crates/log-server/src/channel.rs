@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::ops::Range;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use wakedisk_log_protocol::frame::{Message, decode_frame, get_frame_size};
 
 /// The input grows by this much once less than a quarter of it is free.
@@ -14,9 +15,7 @@ pub struct Channel {
     tls: Option<Box<rustls::Connection>>,
     /// Receives the records of `tls`, which by itself would read 4 KiB per system call.
     encrypted_input: Vec<u8>,
-    /// `input_size` received bytes, followed by initialized free space.
-    input: BytesMut,
-    input_size: usize,
+    input: Input,
     /// The parts of the frames that have not been written.
     pub output: VecDeque<Bytes>,
 }
@@ -24,11 +23,11 @@ pub struct Channel {
 impl Channel {
     pub fn new(tls: Option<rustls::Connection>) -> Self {
         let encrypted_input = vec![0; if tls.is_some() { READ_SIZE } else { 0 }];
-        Self { tls: tls.map(Box::new), encrypted_input, input: BytesMut::new(), input_size: 0, output: VecDeque::new() }
+        Self { tls: tls.map(Box::new), encrypted_input, input: Input::default(), output: VecDeque::new() }
     }
 
     pub fn has_input(&self) -> bool {
-        self.input_size > 0
+        !self.input.unread.is_empty()
     }
 
     pub fn has_output(&self) -> bool {
@@ -39,22 +38,23 @@ impl Channel {
     pub fn read_from(&mut self, socket: &mut impl Read) -> io::Result<bool> {
         let buffer = match self.tls {
             Some(_) => &mut self.encrypted_input,
-            None => get_free_space(&mut self.input, self.input_size),
+            None => self.input.get_free_space(),
         };
         let (size, buffer_size) = (socket.read(buffer)?, buffer.len());
         if size == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the connection"));
         }
         let Some(tls) = &mut self.tls else {
-            self.input_size += size;
+            self.input.unread.end += size;
             return Ok(size == buffer_size);
         };
         let mut records = &self.encrypted_input[..size];
         while !records.is_empty() && tls.read_tls(&mut records)? > 0 {
             let mut remaining_size = tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
             while remaining_size > 0 {
-                let part_size = tls.reader().read(get_free_space(&mut self.input, self.input_size))?;
-                (self.input_size, remaining_size) = (self.input_size + part_size, remaining_size - part_size);
+                let part_size = tls.reader().read(self.input.get_free_space())?;
+                self.input.unread.end += part_size;
+                remaining_size -= part_size;
             }
         }
         Ok(size == buffer_size)
@@ -62,28 +62,25 @@ impl Channel {
 
     /// Returns the size of the next frame, once its header has arrived.
     pub fn get_frame_size<M: Message>(&self) -> io::Result<Option<usize>> {
-        get_frame_size::<M>(&self.input[..self.input_size]).map_err(io::Error::other)
+        get_frame_size::<M>(self.input.get_unread()).map_err(io::Error::other)
     }
 
     pub fn has_frame<M: Message>(&self) -> io::Result<bool> {
-        Ok(self.get_frame_size::<M>()?.is_some_and(|size| size <= self.input_size))
+        Ok(self.get_frame_size::<M>()?.is_some_and(|size| size <= self.input.unread.len()))
     }
 
     /// Allocates the memory for a frame of `frame_size` at once, instead of by doubling.
     pub fn reserve_input(&mut self, frame_size: usize) {
-        self.input.reserve((frame_size + 2 * READ_SIZE).saturating_sub(self.input.len()));
+        let Input { buffer, unread } = &mut self.input;
+        buffer.reserve((unread.start + frame_size + 2 * READ_SIZE).saturating_sub(buffer.len()));
     }
 
     /// Returns the next frame, once it is complete.
     pub fn take_frame<M: Message>(&mut self) -> io::Result<Option<(u64, M)>> {
-        let Some(size) = self.get_frame_size::<M>()?.filter(|size| *size <= self.input_size) else { return Ok(None) };
-        self.input_size -= size;
-        let frame = self.input.split_to(size).freeze();
-        if size > READ_SIZE {
-            // Otherwise the connection would keep the memory of its largest frame.
-            self.input = BytesMut::from(&self.input[..self.input_size]);
-        }
-        decode_frame(frame).map(Some).map_err(io::Error::other)
+        let Some(size) = self.get_frame_size::<M>()?.filter(|size| *size <= self.input.unread.len()) else {
+            return Ok(None);
+        };
+        decode_frame(self.input.take_bytes(size)).map(Some).map_err(io::Error::other)
     }
 
     /// Writes all output, except that which awaits the end of the TLS handshake. After an error, the rest remains.
@@ -107,10 +104,44 @@ impl Channel {
     }
 }
 
-fn get_free_space(input: &mut BytesMut, input_size: usize) -> &mut [u8] {
-    if input.len() - input_size < READ_SIZE / 4 {
-        input.truncate(input_size);
-        input.resize(input_size + READ_SIZE, 0);
+pub fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
     }
-    &mut input[input_size..]
+}
+
+/// Small frames are copied out, so that each read goes to the same memory, which is still in the cache.
+#[derive(Default)]
+struct Input {
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+}
+
+impl Input {
+    fn get_unread(&self) -> &[u8] {
+        &self.buffer[self.unread.clone()]
+    }
+
+    fn get_free_space(&mut self) -> &mut [u8] {
+        if self.unread.start > 0 {
+            self.buffer.copy_within(self.unread.clone(), 0);
+            self.unread = 0..self.unread.len();
+        }
+        if self.buffer.len() - self.unread.end < READ_SIZE / 4 {
+            self.buffer.resize(self.unread.end + READ_SIZE, 0);
+        }
+        &mut self.buffer[self.unread.end..]
+    }
+
+    fn take_bytes(&mut self, size: usize) -> Bytes {
+        let range = self.unread.start..self.unread.start + size;
+        self.unread.start = range.end;
+        if size <= READ_SIZE {
+            return Bytes::copy_from_slice(&self.buffer[range]);
+        }
+        // Otherwise the connection would keep the memory of its largest frame.
+        let rest = Self { buffer: self.get_unread().to_vec(), unread: 0..self.unread.len() };
+        Bytes::from(std::mem::replace(self, rest).buffer).slice(range)
+    }
 }

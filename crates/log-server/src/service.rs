@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::net::RecvFlags;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
+use wakedisk_executor::{BusyPolling, count_polling_cores};
 use wakedisk_log_protocol::frame::{Hello, Message, PROTOCOL_VERSION, encode_frame};
 use wakedisk_log_protocol::{LogServerError, LogServerResult, Request, Response};
 
-use crate::channel::Channel;
+use crate::channel::{Channel, ignore_would_block};
 use crate::metrics::Metrics;
 use crate::semaphore::{Permit, Semaphore};
 use crate::{GroupCommit, Journal};
@@ -48,6 +50,8 @@ pub struct Service {
     metrics: Metrics,
     request_memory: Semaphore,
     response_memory: Semaphore,
+    /// One for each connection that may poll at once.
+    polling_permits: tokio::sync::Semaphore,
     /// By the number of the connection.
     sockets: Mutex<BTreeMap<u64, Arc<TcpStream>>>,
     has_failed: Notify,
@@ -61,9 +65,14 @@ impl Service {
             metrics: Metrics::default(),
             request_memory: Semaphore::new(LARGE_REQUEST_MEMORY),
             response_memory: Semaphore::new(LARGE_RESPONSE_MEMORY),
+            polling_permits: tokio::sync::Semaphore::new(count_polling_cores()),
             sockets: Mutex::default(),
             has_failed: Notify::new(),
         })
+    }
+
+    pub fn disable_polling(&self) {
+        self.polling_permits.close();
     }
 
     pub fn encode_metrics(&self) -> String {
@@ -125,7 +134,8 @@ impl Service {
         socket.set_write_timeout(Some(IO_TIMEOUT))?;
         let tls = self.credentials.get_tls_config().map(rustls::ServerConnection::new);
         let channel = Channel::new(tls.transpose().map_err(io::Error::other)?.map(Into::into));
-        let mut connection = Connection { service: self, socket, channel, commit: GroupCommit::new(&self.journal) };
+        let (commit, polling) = (GroupCommit::new(&self.journal), BusyPolling::default());
+        let mut connection = Connection { service: self, socket, channel, commit, polling };
         let token = connection.receive_hello()?;
         drop(handshake_permit);
         let mut token_checked_at = Instant::now();
@@ -155,6 +165,15 @@ struct Connection<'a> {
     socket: &'a TcpStream,
     channel: Channel,
     commit: GroupCommit<'a>,
+    polling: BusyPolling,
+}
+
+struct NonBlockingReader<'a>(&'a TcpStream);
+
+impl io::Read for NonBlockingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::net::recv(self.0, buffer, RecvFlags::DONTWAIT)?.0)
+    }
 }
 
 impl<'a> Connection<'a> {
@@ -189,6 +208,7 @@ impl<'a> Connection<'a> {
     /// Waits until at least one request is complete. Returns the permit for its memory, if it is large.
     fn receive_frame(&mut self) -> io::Result<Option<Permit<'a>>> {
         let (mut permit, started_at) = (None, Instant::now());
+        self.poll_socket(started_at)?;
         while !self.channel.has_frame::<Request>()? {
             let frame_size = self.channel.get_frame_size::<Request>()?.unwrap_or(0);
             if frame_size > MAX_SMALL_FRAME_SIZE && permit.is_none() {
@@ -203,7 +223,18 @@ impl<'a> Connection<'a> {
                 return Err(ErrorKind::TimedOut.into());
             }
         }
+        self.polling.record_wait(started_at.elapsed());
         Ok(permit)
+    }
+
+    /// Reads without blocking until input has arrived, or polling is no longer useful.
+    fn poll_socket(&mut self, wait_start: Instant) -> io::Result<()> {
+        let Ok(_permit) = self.service.polling_permits.try_acquire() else { return Ok(()) };
+        while !self.channel.has_input() && self.polling.is_useful(wait_start, Instant::now()) {
+            self.polling.yield_core();
+            ignore_would_block(self.channel.read_from(&mut NonBlockingReader(self.socket)))?;
+        }
+        Ok(())
     }
 
     /// Answers the requests that have arrived, except appends, which it only writes.

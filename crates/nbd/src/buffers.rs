@@ -12,6 +12,8 @@ use crate::socket::Socket;
 pub const BUFFER_SIZE: usize = 64 << 10;
 /// Payloads up to this size are copied through the buffers. Larger ones keep an allocation of their own.
 pub const MAX_COPIED_PAYLOAD_SIZE: usize = 16 << 10;
+/// Most sends are a few replies without data, and the allocator has a fast path for this size.
+const FIRST_OUTPUT_SIZE: usize = 512;
 const MAX_SLICES_PER_SEND: usize = 16;
 
 #[derive(Default)]
@@ -83,8 +85,9 @@ impl OutputQueue {
     /// Returns the end of the queue, with capacity for `length` more bytes.
     pub fn reserve(&mut self, length: usize) -> &mut BytesMut {
         if self.tail.capacity() - self.tail.len() < length {
+            let is_first = self.is_empty() && length <= FIRST_OUTPUT_SIZE;
             self.seal_tail();
-            self.tail = BytesMut::with_capacity(length.max(BUFFER_SIZE));
+            self.tail = BytesMut::with_capacity(if is_first { FIRST_OUTPUT_SIZE } else { length.max(BUFFER_SIZE) });
         }
         &mut self.tail
     }

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use az::StrictAs;
-use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
+use futures::executor::block_on;
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use vhost::VhostUserMemoryRegionBase;
@@ -19,6 +19,7 @@ use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::{Queue, QueueState};
 use wakedisk_export::Descriptor;
+use wakedisk_export::Spawner;
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
 use crate::inflight::InflightRegion;
@@ -32,7 +33,7 @@ const UNSUPPORTED: Error = Error::InvalidOperation("the message is not supported
 
 pub struct Controller {
     disk: Arc<Disk>,
-    runtime: Handle,
+    spawner: Spawner,
     stop: CancellationToken,
     cancellation: CancellationToken,
     queue_tasks: TaskTracker,
@@ -43,7 +44,7 @@ pub struct Controller {
     inflight: Option<InflightRegion>,
     rings: BTreeMap<u32, RingConfig>,
     /// The running queues. Each returns the index of its next available request.
-    tasks: BTreeMap<u32, (CancellationToken, JoinHandle<u16>)>,
+    tasks: BTreeMap<u32, (CancellationToken, oneshot::Receiver<u16>)>,
 }
 
 impl Controller {
@@ -57,7 +58,7 @@ impl Controller {
     ) -> Self {
         Self {
             disk,
-            runtime: Handle::current(),
+            spawner: Spawner::get_current(),
             stop,
             cancellation,
             queue_tasks,
@@ -85,7 +86,7 @@ impl Controller {
             (DeviceConfig { features, protocol_features, regions, rings, inflight }, std::mem::take(&mut this.tasks))
         };
         for (index, (_, task)) in tasks {
-            config.rings.entry(index).or_default().next_available_index = task.await?;
+            config.rings.entry(index).or_default().next_available_index = task.await.map_err(io::Error::other)?;
         }
         Ok(config)
     }
@@ -122,7 +123,7 @@ impl Controller {
         if let Some((stop, task)) = self.tasks.remove(&index) {
             stop.cancel();
             ring.next_available_index =
-                self.runtime.block_on(task).map_err(|error| Error::ReqHandlerError(error.into()))?;
+                block_on(task).map_err(|error| Error::ReqHandlerError(io::Error::other(error)))?;
         }
         Ok(ring)
     }
@@ -162,7 +163,8 @@ impl Controller {
             call: ring.call.clone().map(|call| call.0),
         };
         let stop = self.stop.child_token();
-        self.tasks.insert(index, (stop.clone(), self.queue_tasks.spawn_on(serve_queue(setup, stop), &self.runtime)));
+        let task = self.queue_tasks.track_future(serve_queue(setup, stop.clone()));
+        self.tasks.insert(index, (stop, self.spawner.spawn_task(task)));
         Ok(())
     }
 }

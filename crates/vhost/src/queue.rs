@@ -21,7 +21,7 @@ use tokio::io::unix::AsyncFd;
 use tokio_util::sync::CancellationToken;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestMemoryMmap;
-use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget};
+use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, spawn_task};
 
 use crate::inflight::{InflightTable, RecoveredRing};
 use crate::memory_fault::{MemoryFault, RegionGuard};
@@ -299,7 +299,7 @@ impl Worker {
         self.in_flight.push(if operation.get_payload_length() <= MAX_INLINE_SIZE {
             execution.map(create_completion).boxed()
         } else {
-            tokio::spawn(execution).map(|result| create_completion(result.unwrap_or(Err(Failure::Io)))).boxed()
+            spawn_task(execution).map(|result| create_completion(result.unwrap_or(Err(Failure::Io)))).boxed()
         });
         Ok(Progress::Advanced)
     }

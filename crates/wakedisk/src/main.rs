@@ -190,7 +190,7 @@ fn main() -> ExitCode {
     raise_open_file_limit();
     wakedisk_dev_store::reserve_descriptor_table();
     let runtime = match cli.command {
-        Command::Host(_) => wakedisk_host::build_runtime("engine"),
+        Command::Host(_) => wakedisk_host::build_engine_runtime(),
         Command::LogServer(_) | Command::MountService(_) => {
             tokio::runtime::Builder::new_current_thread().enable_all().build()
         }

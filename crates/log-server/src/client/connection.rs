@@ -18,8 +18,8 @@ use wakedisk_log_protocol::{
     LogServerError, LogServerResult, MAX_BATCH_SIZE, MAX_SMALL_BATCH_SIZE, Request, Response, ResponseHandler,
 };
 
-use super::endpoint::{Endpoint, NonBlocking, convert_error, ignore_would_block};
-use crate::channel::Channel;
+use super::endpoint::{Endpoint, NonBlocking, convert_error};
+use crate::channel::{Channel, ignore_would_block};
 use crate::service::IDLE_TIMEOUT;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);

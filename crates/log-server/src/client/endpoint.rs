@@ -1,6 +1,6 @@
 //! The address of a server, and the handshake with it.
 
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::sync::Arc;
 
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -10,7 +10,7 @@ use wakedisk_log_protocol::frame::{Hello, PROTOCOL_VERSION, encode_frame};
 use wakedisk_log_protocol::{LogServerError, LogServerResult, Response};
 
 use super::ClientCredentials;
-use crate::channel::Channel;
+use crate::channel::{Channel, ignore_would_block};
 
 const CLEARTEXT_ERROR: &str = "tcp:// would send the token without TLS to an address other than loopback; \
                                use tls://, or pass --allow-cleartext-tokens";
@@ -91,13 +91,6 @@ impl Endpoint {
 
 pub fn convert_error(error: io::Error) -> LogServerError {
     LogServerError::Unavailable(error.to_string())
-}
-
-pub fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 /// Fails with `WouldBlock` until the socket's `readable` or `writable` completes.

@@ -6,7 +6,7 @@ mod endpoint;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use wakedisk_log_protocol::{
     LogServerClient, LogServerConnector, LogServerResult, MAX_SMALL_BATCH_SIZE, Request, ResponseHandler,
@@ -32,21 +32,20 @@ pub trait ClientCredentials: Send + Sync + 'static {
 }
 
 /// Returns a connector for `tcp://HOST:PORT` and `tls://HOST:PORT`, with one client for each URL. Response handlers
-/// run on `runtime`.
-pub fn create_connector(runtime: tokio::runtime::Handle, credentials: impl ClientCredentials) -> LogServerConnector {
+/// run on the tasks that `spawn_task` starts.
+pub fn create_connector<T>(
+    spawn_task: impl Fn(BoxFuture<'static, ()>) -> T + Send + Sync + 'static,
+    credentials: impl ClientCredentials,
+) -> LogServerConnector {
     let credentials: Arc<dyn ClientCredentials> = Arc::new(credentials);
     let clients = Mutex::new(HashMap::<String, Arc<Client>>::new());
-    // The answers to one batch arrive together. With a task for each connection, tokio would wake a second thread.
-    let (sender, receiver) = futures::channel::mpsc::unbounded();
-    runtime.spawn(receiver.for_each_concurrent(None, std::convert::identity));
-    let join_shared_task: Spawner = Arc::new(move |task| drop(sender.unbounded_send(task)));
-    let spawn_task: Spawner = Arc::new(move |task| drop(runtime.spawn(task)));
+    let spawn_task: Spawner = Arc::new(move |task| drop(spawn_task(task)));
     Arc::new(move |url| {
         let endpoint = Arc::new(Endpoint::parse(url, credentials.clone())?);
         let create_client = || {
             let create_connection = || Connection::new(endpoint.clone(), spawn_task.clone());
             Arc::new(Client {
-                small_appends: std::array::from_fn(|_| Connection::new(endpoint.clone(), join_shared_task.clone())),
+                small_appends: std::array::from_fn(|_| create_connection()),
                 large_appends: create_connection(),
                 control: create_connection(),
                 reads: std::array::from_fn(|_| create_connection()),

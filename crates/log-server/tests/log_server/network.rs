@@ -46,7 +46,7 @@ impl Credentials {
 
     fn connect(&self, address: SocketAddr) -> Arc<dyn LogServerClient> {
         let url = format!("{}://{address}", if self.tls.is_some() { "tls" } else { "tcp" });
-        create_connector(tokio::runtime::Handle::current(), self.clone())(&url).unwrap()
+        create_connector(tokio::spawn, self.clone())(&url).unwrap()
     }
 }
 
@@ -157,7 +157,7 @@ async fn mismatched_credentials_fail_with_their_cause() {
 
 #[tokio::test]
 async fn invalid_urls_are_refused_without_a_connection() {
-    let connector = create_connector(tokio::runtime::Handle::current(), CLEARTEXT);
+    let connector = create_connector(tokio::spawn, CLEARTEXT);
     for url in ["localhost:1", "http://localhost:1", "tcp://localhost", "tcp://a:b@localhost:1", "tcp://localhost:1/a"]
     {
         assert!(connector(url).is_err_and(|error| error.contains("tls://HOST:PORT")), "{url}");

@@ -14,12 +14,12 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
-use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, Shutdown, is_peer_closed};
+use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, Shutdown, is_peer_closed, spawn_task};
 
 use super::handshake::Options;
 use super::reply::{Failure, Reply, put_reply, try_put_read};
 use super::request::{execute_request, get_request_bytes, validate_request};
-use crate::buffers::{BUFFER_SIZE, InputBuffer, MAX_COPIED_PAYLOAD_SIZE, OutputQueue};
+use crate::buffers::{BUFFER_SIZE, InputBuffer, OutputQueue};
 use crate::protocol::*;
 use crate::socket::Socket;
 
@@ -233,12 +233,12 @@ impl Connection<'_> {
             return Poll::Ready(Ok(Progress::Throttled));
         }
 
-        if payload_length > MAX_COPIED_PAYLOAD_SIZE {
+        let frame_length = Request::SIZE + payload_length;
+        if frame_length > BUFFER_SIZE {
             self.input.consume(Request::SIZE);
             self.partial_write = Some((request, Vec::new()));
             return Poll::Ready(Ok(Progress::Advanced));
         }
-        let frame_length = Request::SIZE + payload_length;
         while self.input.unread().len() < frame_length {
             ready!(self.input.poll_fill(context, self.socket))?;
         }
@@ -269,8 +269,8 @@ impl Connection<'_> {
         self.in_flight.push(if request_bytes <= MAX_INLINE_SIZE {
             execution.map(move |reply| (request, reply)).boxed()
         } else {
-            let convert_panic = |error| Reply::Failed(Failure { code: EIO, message: format!("{error}") });
-            tokio::spawn(execution).map(move |result| (request, result.unwrap_or_else(convert_panic))).boxed()
+            let convert_panic = |_| Reply::Failed(Failure { code: EIO, message: "the request has panicked".into() });
+            spawn_task(execution).map(move |result| (request, result.unwrap_or_else(convert_panic))).boxed()
         });
     }
 }

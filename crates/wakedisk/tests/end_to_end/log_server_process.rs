@@ -32,7 +32,7 @@ impl ClientCredentials for Token {
 }
 
 fn connect(url: &str, token: &'static str) -> Arc<dyn LogServerClient> {
-    create_connector(tokio::runtime::Handle::current(), Token(token))(url).unwrap()
+    create_connector(tokio::spawn, Token(token))(url).unwrap()
 }
 
 fn build_command(directory: &Path) -> Command {

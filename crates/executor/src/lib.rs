@@ -1,0 +1,9 @@
+//! The scheduler of guests' tasks, and the busy polling that it shares with log servers. See `journal/guest-executor.md`.
+
+mod executor;
+mod polling;
+mod spawner;
+
+pub use executor::Executor;
+pub use polling::{BusyPolling, count_polling_cores};
+pub use spawner::{Spawner, spawn_task};
