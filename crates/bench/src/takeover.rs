@@ -149,9 +149,11 @@ impl Experiment {
             };
             let guest = Guest::connect(&self.recorder, &disk).await?;
             guest.session.read(0, 1).await?;
+            tracing::trace!(disk = disk.name, "the guest has read");
             let read_time = start_time.elapsed();
             guest.session.write(0, 1, Compressibility::TWO_TO_ONE).await?;
             guest.session.flush().await?;
+            tracing::trace!(disk = disk.name, "the guest has flushed");
             anyhow::Ok((guest, read_time, start_time.elapsed()))
         };
         let results = try_join_all(self.guests[..count].iter().enumerate().map(take_over_disk)).await?;
@@ -164,6 +166,7 @@ impl Experiment {
 
     async fn kill_host(&mut self, host: &Host, load: Load, force: bool) -> Result<()> {
         let start_time = Instant::now();
+        tracing::debug!("killing the host");
         host.kill();
         self.guests.iter().for_each(|guest| guest.session.mark_host_killed());
         self.guests = self.take_over(self.guests.len(), start_time, force).await?;

@@ -210,6 +210,7 @@ impl Wake<'_> {
         if let Some(disk) = manager.confirm_open_disk(name, self.expected_version).await? {
             return Ok(disk);
         }
+        tracing::trace!(disk = %name, "began the wake");
         let _entry = manager.prepare_wake(name, true);
         // Only the success of its swap shows that this version is current, so an error waits for a read of the head.
         if let Some(stored) = manager.heads.take_released_head(name)
@@ -221,6 +222,7 @@ impl Wake<'_> {
         }
         loop {
             let stored = self.wait_for_release().await?;
+            tracing::trace!(disk = %name, "found the disk released");
             if let Some(disk) = self.try_open_head(&stored, true).await? {
                 return Ok(disk);
             }

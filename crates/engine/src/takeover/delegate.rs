@@ -168,6 +168,7 @@ async fn request_repack(
         false => encode_peer_message(TENANT_REQUEST_CONTEXT, &(share, tenants)),
     };
     let response = recoverer.peers.request_repack(peer, request).await?;
+    tracing::debug!(log = %share.log_id, peer.api_url, "a peer has repacked its share");
     let repacked: RepackedRecords = decode_peer_message(RESPONSE_CONTEXT, &response).ok()?;
     (repacked.len() == share.records.len() && are_packs_stored(recoverer, peer, &repacked).await).then_some(repacked)
 }

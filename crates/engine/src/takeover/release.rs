@@ -48,6 +48,7 @@ impl Recoverer {
         policy: DamagePolicy,
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
+        tracing::trace!(log = %log_id, disk = %stored.key.name, "joined the takeover");
         // The caller's first read or checkpoint needs these runs too, and a guest starts with chunk 0.
         let (packs, manifest) = (self.packs.clone(), Manifest::new(stored.head.manifest.clone()));
         let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };

@@ -298,6 +298,7 @@ impl<'a> Repacker<'a> {
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
         let packs = Vec::from_iter(builders.into_iter().map(|builder| (builder.id(), builder.into_bytes())));
+        tracing::trace!(log = %self.sources.log_id, %disk_id, "encoded a group of records");
         let result_size = compute_result_size(&repacked);
         reservation.resize(packs.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>() + result_size);
         Ok((repacked, reservation.split_off(result_size), EncodedPacks { packs, _reservation: reservation }))

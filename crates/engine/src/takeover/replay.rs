@@ -323,6 +323,7 @@ impl Replay<'_> {
             self.wait_for_lease_end().await;
             stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
         }
+        tracing::trace!(log = %self.log_id, disk = %stored.key.name, "released the disk");
         self.takeover.record_release(stored);
         Ok(())
     }

@@ -91,6 +91,7 @@ impl PackUploads {
         let copied_at = self.copied_at.clone();
         recoverer.supervisor.spawn_task("takeover upload", async move {
             if let Some(upload_result) = cancellation.run_until_cancelled(upload).await {
+                tracing::trace!(%disk_id, "stored the packs of a group");
                 *copied_at.lock() = Instant::now();
                 drop(result.set(upload_result));
             }
