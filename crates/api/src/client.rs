@@ -273,7 +273,16 @@ impl Client {
 
     /// Makes the host do a share of another host's takeover. The engine encodes `request` and the result.
     pub async fn repack_share(&self, request: Bytes) -> Result<Bytes, ApiError> {
-        let response = self.get_response(self.build_request(Method::POST, "/v1/host/repack").body(request)).await?;
+        self.post_bytes("/v1/host/repack", request).await
+    }
+
+    /// Waits for the host's takeover to advance some disks. The engine encodes `request` and the result.
+    pub async fn get_disk_updates(&self, request: Bytes) -> Result<Bytes, ApiError> {
+        self.post_bytes("/v1/host/disk-updates", request).await
+    }
+
+    async fn post_bytes(&self, path: &str, body: Bytes) -> Result<Bytes, ApiError> {
+        let response = self.get_response(self.build_request(Method::POST, path).body(body)).await?;
         response.bytes().await.map_err(|error| self.convert_transport_error(&error))
     }
 

@@ -20,9 +20,17 @@ const TIMEOUT_SHARE: f64 = 0.9;
 /// Whether a late request for `path` could affect what its caller does after an error. The others collect garbage, back up, or
 /// name an import, an export or a log, none of which is ever reused.
 pub(crate) fn can_affect_later_requests(path: &str) -> bool {
-    !["/v1/imports/", "/v1/exports", "/v1/gc", "/v1/fsck", "/v1/host/repack", "/v1/host/backup-jobs"]
-        .iter()
-        .any(|start| path.starts_with(start))
+    ![
+        "/v1/imports/",
+        "/v1/exports",
+        "/v1/gc",
+        "/v1/fsck",
+        "/v1/host/repack",
+        "/v1/host/disk-updates",
+        "/v1/host/backup-jobs",
+    ]
+    .iter()
+    .any(|start| path.starts_with(start))
 }
 
 /// A time on the monotonic clock of one host process, written as `CLOCK_ID:MILLISECONDS`.

@@ -467,6 +467,11 @@ impl Engine {
         self.recoverer.repack_share(request).await
     }
 
+    /// Answers the `request` of [`Peers::request_disk_updates`].
+    pub async fn get_disk_updates(&self, request: &[u8]) -> Result<Bytes> {
+        self.recoverer.get_disk_updates(request).await
+    }
+
     /// Fails if the current [`crate::RequestScope`] has ended.
     pub fn check_request_scope(&self) -> Result<()> {
         check_request_scope(&*self.environment)

@@ -1,6 +1,6 @@
 //! The checkpoints that a log publishes for its disks, with one object instead of a swap of each head.
 
-use crate::{DiskId, DiskKey, FormatError, Head, Invariants, ManifestRef};
+use crate::{DiskId, DiskKey, FormatError, Head, Invariants, ManifestRef, RecordId};
 
 /// A checkpoint that is in the disk's packs, and not yet in its head.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -19,10 +19,19 @@ pub struct CheckpointTable {
 }
 
 impl CheckpointTable {
+    fn find_entry(&self, disk_id: DiskId, epoch: u64) -> Option<&InterimCheckpoint> {
+        let index = self.entries.binary_search_by_key(&(disk_id, epoch), |entry| (entry.disk_id, entry.epoch));
+        index.ok().map(|index| &self.entries[index])
+    }
+
+    /// Returns whether an interim checkpoint has the record `id`, so that no recovery applies it.
+    pub fn covers_record(&self, id: RecordId) -> bool {
+        self.find_entry(id.disk_id, id.epoch).is_some_and(|entry| entry.generation >= id.generation)
+    }
+
     /// Returns `head`, which names the table's log, with its interim checkpoint if that is newer than its own.
     pub fn advance_head(&self, head: &Head) -> Head {
-        let index = self.entries.binary_search_by_key(&(head.id, head.epoch), |entry| (entry.disk_id, entry.epoch));
-        match index.ok().map(|index| &self.entries[index]).filter(|entry| entry.generation > head.generation) {
+        match self.find_entry(head.id, head.epoch).filter(|entry| entry.generation > head.generation) {
             Some(entry) => Head { generation: entry.generation, manifest: entry.manifest.clone(), ..head.clone() },
             None => head.clone(),
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::object::decode_leading_object;
 use crate::{
     AttachmentId, BucketId, DiskEpoch, DiskId, DiskKey, Features, FormatError, GroupEnds, Head, HeadGenerations,
-    LaneGroup, LogStoreAddress, Record, ServerGroup,
+    LaneGroup, LogId, LogStoreAddress, Record, ServerGroup,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -34,6 +34,9 @@ pub struct RecoveryOutcome {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Claim {
     pub host_name: String,
+    /// With `own_log_id`, a log of the recoverer, lets the hosts that wait ask it for the disks that it has released.
+    pub api_url: String,
+    pub own_log_id: Option<LogId>,
     /// It makes no progress, so other hosts do not wait for it.
     pub is_stalled: bool,
     /// What it is doing, or why it is stalled. Only displayed.

@@ -44,7 +44,7 @@ impl Fragment {
 }
 
 /// Everything needed to read one generation of a disk.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestRef {
     /// Oldest first. The newest run that has a block defines it, and a block that none has is zeros.
     pub runs: Vec<RunRef>,

@@ -2,6 +2,7 @@
 
 use az::StrictAs;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::section::{Envelope, decode_section_with_key, verify_section};
 use crate::{Codec, FormatError, PackId, SecretKey, SectionCipher, StoredPage, encode_page};
@@ -10,7 +11,7 @@ use crate::{Codec, FormatError, PackId, SecretKey, SectionCipher, StoredPage, en
 const ENTRY_VERSION: u8 = 2;
 
 /// The byte range of one entry of a pack.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Location {
     pub pack: PackId,
     pub offset: u32,

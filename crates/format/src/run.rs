@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{ChangeSet, FormatError, Invariants, Location, LocationTable, PackId, PackUsage, decode_page, format1};
 
 /// A [`Spread`] divides a disk into aligned windows of this many chunks, which is 1 GiB.
@@ -10,7 +12,7 @@ pub const WINDOW_CHUNK_COUNT: u32 = 1 << 14;
 /// Maps the first chunk of each page of a run to the page and its number of chunks. The pages do not overlap.
 pub type Directory = LocationTable<u32>;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RunLayout {
     Paged,
     /// `directory` is the root of a format 1 tree, whose leaves are the pages.
@@ -29,7 +31,7 @@ impl RunLayout {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunRef {
     pub layout: RunLayout,
     /// A [`Directory`] page.

@@ -243,6 +243,10 @@ impl Peers for PeerClients {
             .inspect_err(|error| tracing::info!(peer.api_url, %error, "a peer did not repack its share of a log"))
             .ok()
     }
+
+    async fn request_disk_updates(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
+        self.get_client(peer).ok()?.with_timeout(PROBE_TIMEOUT).get_disk_updates(request).await.ok()
+    }
 }
 
 #[tokio::test(start_paused = true)]

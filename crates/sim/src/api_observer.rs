@@ -148,6 +148,7 @@ pub async fn serve_request(
         Some(_) => "api.failed",
         None if method == "GET" => "api.query",
         None if url.path() == "/v1/host/repack" => "api.repack",
+        None if url.path() == "/v1/host/disk-updates" => "api.disk_updates",
         None if is_forwarded => "api.forwarded",
         None => "api.succeeded",
     };

@@ -24,11 +24,19 @@ impl SlotStore {
         self.get_store().put_immutable(Class::Control.into(), &key, body).await;
     }
 
-    /// Returns the table that `descriptor` names, or an empty one.
-    pub async fn read_table(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) -> Result<CheckpointTable> {
+    /// Returns the table that `descriptor` names, or an empty one. Sends `copy_count` identical requests.
+    pub async fn read_table(
+        &self,
+        class: Class,
+        log_id: LogId,
+        descriptor: &LogDescriptor,
+        copy_count: usize,
+    ) -> Result<CheckpointTable> {
         let Some(number) = descriptor.checkpoint_table else { return Ok(CheckpointTable::default()) };
         let key = keys::format_checkpoint_table_key(log_id, number);
-        let read = || async { self.get_store().get(class.into(), &key, None).await.map(|object| object.bytes) };
+        let read = || async {
+            self.get_store().get_hedged(class.into(), &key, None, copy_count).await.map(|object| object.bytes)
+        };
         let is_intact = |bytes: &Option<Bytes>| {
             bytes.as_ref().is_none_or(|bytes| decode_object::<CheckpointTable>(&key, bytes).is_ok())
         };
@@ -52,7 +60,7 @@ impl SlotStore {
             } else if let Some((_, error)) = failure.take_if(|(number, _)| *number == descriptor.checkpoint_table) {
                 return Err(error);
             }
-            match self.read_table(class, log_id, &descriptor).await {
+            match self.read_table(class, log_id, &descriptor, 1).await {
                 Ok(table) => return Ok(table),
                 Err(error) => failure = Some((descriptor.checkpoint_table, error)),
             }

@@ -77,6 +77,14 @@ impl HeadWrite {
 }
 
 impl StoredHead {
+    /// Returns an object for which [`Self::decode`] yields this version, which has no snapshots loaded.
+    pub fn encode(&self) -> Object {
+        let object_key = keys::format_head_key(&self.key);
+        let bytes =
+            if self.is_format_5 { self.head.encode_finalized(&object_key) } else { self.head.encode(&object_key) };
+        Object { bytes, etag: self.etag.clone() }
+    }
+
     pub fn decode(key: &DiskKey, object: Object) -> Result<Self> {
         let object_key = keys::format_head_key(key);
         let head = Head::decode(&object_key, &object.bytes)

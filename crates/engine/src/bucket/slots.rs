@@ -61,7 +61,7 @@ impl SlotStore {
         Arc::new(Self { store, deleter, memory, trailer_reads: Semaphore::new(MAX_TRAILER_READ_COUNT) })
     }
 
-    pub fn get_store(&self) -> &Store {
+    pub fn get_store(&self) -> &Arc<Store> {
         &self.store
     }
 

@@ -121,7 +121,7 @@ impl DiskManager {
                 continue;
             }
             // Without a readable table, the head's own checkpoint is the newest.
-            let head = match self.recoverer.slots.read_table(Class::Control, log_id, &descriptor).await {
+            let head = match self.recoverer.slots.read_table(Class::Control, log_id, &descriptor, 1).await {
                 Err(EngineError::Damaged(_)) => stored.head.clone(),
                 table => table?.advance_head(&stored.head),
             };

@@ -5,19 +5,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all, join5, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, join4, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, RecoveryOutcome};
+use wakedisk_format::{CheckpointTable, DiskKey, LogDescriptor, LogId, RecoveryOutcome};
 use wakedisk_store::Class;
 
-use super::delegate::find_peers;
+use super::delegate::{PeerSearch, create_peer_search};
 use super::index::LogIndex;
 use super::passes::PassSchedule;
-use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
@@ -36,29 +35,34 @@ const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A read of records from a log store has stalled after this long without progress. Doubles when a store stalls again.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(300);
+const TABLE_COPY_COUNT: usize = 4;
 const ADMISSION_POLL_DELAY: Duration = Duration::from_millis(50);
 /// The delay before an attempt that follows a repeated failure to read from log servers.
 const SERVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The reads that need not wait for the claim, since a swap that succeeds keeps the floors. Each is sent when it is first
-/// polled.
+/// The reads that need not wait for the claim, since a swap that succeeds keeps the floors and the checkpoint table. Each
+/// is sent when it is first polled.
 pub(super) struct EarlyReads {
     listings: LaneListings,
-    peers: Shared<BoxFuture<'static, Vec<Peer>>>,
+    table: Shared<BoxFuture<'static, Result<Arc<CheckpointTable>>>>,
+    peers: PeerSearch,
 }
 
 impl EarlyReads {
     pub fn new(recoverer: &Arc<Recoverer>, log_id: LogId, descriptor: &LogDescriptor) -> Self {
-        let (listings, recoverer) = (recoverer.list_lanes(log_id, descriptor), recoverer.clone());
-        // A host that retires its own log has checkpointed its disks.
-        let peers = async move {
-            if recoverer.logs.contains(log_id) { Vec::new() } else { find_peers(&recoverer, log_id).await }
-        };
-        Self { listings, peers: peers.boxed().shared() }
+        let (slots, owned_descriptor) = (recoverer.slots.clone(), descriptor.clone());
+        let copy_count = recoverer.choose_copy_count(TABLE_COPY_COUNT);
+        let table =
+            async move { slots.read_table(Class::Control, log_id, &owned_descriptor, copy_count).await.map(Arc::new) };
+        Self {
+            listings: recoverer.list_lanes(log_id, descriptor),
+            table: table.boxed().shared(),
+            peers: create_peer_search(recoverer.clone(), log_id),
+        }
     }
 
     pub async fn poll_forever(&self) -> Infallible {
-        futures::join!(join_all(self.listings.clone()), self.peers.clone());
+        drop(futures::join!(join_all(self.listings.clone()), self.table.clone(), self.peers.clone()));
         std::future::pending().await
     }
 }
@@ -260,16 +264,20 @@ impl<'a> LogRecovery<'a> {
         };
         let servers = async {
             let servers = FencedGroups::fence(recoverer, takeover, descriptor, wait).await;
-            servers.index_batches(recoverer, &index).await.map(|()| servers)
+            // The error of an unreadable table is returned below.
+            let table = self.early_reads.table.clone().await.unwrap_or_default();
+            servers.index_batches(recoverer, &index, &table).await.map(|()| servers)
         };
-        let mut early_heads = HeadReads::new();
-        let table = recoverer.slots.read_table(Class::Control, log_id, descriptor);
-        let peers = self.early_reads.peers.clone();
-        let (lanes, quorum, servers, table, peers) = tokio::select! {
+        let table = self.early_reads.table.clone().inspect_ok(|table| {
+            let index = index.lock();
+            table.entries.iter().for_each(|entry| index.announce_disk(&entry.disk_key));
+        });
+        let (mut early_heads, peers) = (HeadReads::new(), self.early_reads.peers.clone());
+        let (lanes, quorum, servers, table) = tokio::select! {
             biased;
             never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
             false = is_admitted => return Ok(None),
-            sealed = join5(try_join_all(lanes), quorum, servers, table, peers) => sealed,
+            sealed = join4(try_join_all(lanes), quorum, servers, table) => sealed,
         };
         tracing::debug!(log = %log_id, "sealed and indexed the lanes");
         let ((quorum, fenced_at), servers, lanes) = (quorum?, servers?, lanes?);
@@ -285,11 +293,8 @@ impl<'a> LogRecovery<'a> {
             last_commit_at.map_or(self.lease_end, |time| shorten_lease_wait(descriptor, self.lease_end, time));
         check_ends(log_id, &lanes, &index.lock().main_ends)?;
         let (seals, seals_verified) = (lanes.iter().map(|lane| lane.slot).collect(), CancellationToken::new());
-        Ok(Some((
-            quorum,
-            servers,
-            SealedLog { seals, seals_verified, lease_end, index, table: table?, early_heads, peers },
-        )))
+        let table = Arc::unwrap_or_clone(table?);
+        Ok(Some((quorum, servers, SealedLog { seals, seals_verified, lease_end, index, table, early_heads, peers })))
     }
 }
 

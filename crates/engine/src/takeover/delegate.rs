@@ -8,11 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use wakedisk_format::{
-    ChangeSet, DiskId, Location, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message,
-    encode_peer_message,
+    ChangeSet, Location, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message, encode_peer_message,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -23,7 +22,7 @@ use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_
 use super::servers::connect_groups;
 use super::source::LogSources;
 use super::uploads::PackUploads;
-use crate::bucket::{ReadUnit, RecordLocation, SlotId, compute_read_size};
+use crate::bucket::{ReadUnit, SlotId, compute_read_size};
 use crate::error::{EngineError, Result};
 
 /// Checksum contexts of the messages. A release that changes a message must change its context.
@@ -35,6 +34,8 @@ const RESPONSE_CONTEXT: &str = "repack response 1";
 /// A log at its size target makes up to this many shares. Each costs one PUT per disk.
 const SHARES_PER_LOG: usize = 20;
 const MAX_SHARE_SIZE: u64 = 32 << 20;
+/// A share of records on log servers is this many times as large, since it takes no request for each slot.
+const SERVER_SHARE_FACTOR: u64 = 4;
 /// Records count as at least this many bytes, which bounds the size of a message.
 const MIN_RECORD_WEIGHT: u64 = 1 << 10;
 /// A host repacks this many shares for others at once, and refuses more: its own flushes use the same link.
@@ -43,8 +44,20 @@ const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long, the recoverer races the peer.
 const PEER_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
+/// Starts when it is first polled, and then proceeds by itself.
+pub(super) type PeerSearch = Shared<BoxFuture<'static, Vec<Peer>>>;
+
+pub(super) fn create_peer_search(recoverer: Arc<Recoverer>, log_id: LogId) -> PeerSearch {
+    let environment = recoverer.environment.clone();
+    async move { environment.run_detached(async move { find_peers(&recoverer, log_id).await }).await }.boxed().shared()
+}
+
 /// Returns some random other hosts.
-pub(super) async fn find_peers(recoverer: &Recoverer, log_id: LogId) -> Vec<Peer> {
+async fn find_peers(recoverer: &Recoverer, log_id: LogId) -> Vec<Peer> {
+    // A host that retires its own log has checkpointed its disks.
+    if recoverer.logs.contains(log_id) {
+        return Vec::new();
+    }
     let search = async {
         let mut log_ids = recoverer.descriptors.list_logs(Class::Control).await;
         log_ids.retain(|id| *id != log_id && !recoverer.logs.contains(*id));
@@ -72,20 +85,24 @@ pub(super) fn fits_in_one_share<'a>(recoverer: &Recoverer, records: impl Iterato
         <= get_share_size(recoverer)
 }
 
-/// Returns the sequences of `records` in the order in which they are divided into shares, as parts with their weights.
+/// Whole sequences that go to one share, and their weight.
+type SharePart<'a> = (Vec<&'a LoggedRecord>, u64);
+
+/// Returns the sequences of `records` in the order in which they are divided into shares, and those that no peer gets.
 ///
-/// Slots of similar age share a host, so that blocks which were written together stay together. The records on log servers
-/// are divided by disk instead, which takes fewer PUTs, since a server reads any ranges in one request.
+/// Records of similar age share a host, so that blocks which were written together stay together, and each batch of a share
+/// is a dense range of the servers' journals. The recoverer keeps the newest `log_size_target` of the records on servers: it
+/// reads them in less time than the two further round trips of a peer take. See `journal/takeover-phases.md`.
 fn list_share_parts<'a>(
+    recoverer: &Recoverer,
     records: &[&'a LoggedRecord],
     get_age: impl Fn(SlotId) -> u64,
-) -> Vec<(Vec<&'a LoggedRecord>, u64)> {
-    let mut sequences_by_first_slot: BTreeMap<SlotId, Vec<_>> = BTreeMap::new();
-    let mut sequences_by_disk: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
+) -> (Vec<SharePart<'a>>, Vec<&'a LoggedRecord>) {
+    let (mut sequences_by_first_slot, mut server_sequences) = (BTreeMap::<SlotId, Vec<_>>::new(), Vec::new());
     for sequence in split_into_sequences(records.iter().copied(), |record| record.dependency_count) {
         match sequence[0].location.get_read_unit() {
             ReadUnit::Slot(slot) => sequences_by_first_slot.entry(slot).or_default().extend(sequence),
-            ReadUnit::ServerGroup(_) => sequences_by_disk.entry(sequence[0].id.disk_id).or_default().extend(sequence),
+            ReadUnit::ServerGroup(_) => server_sequences.push((compute_weight(&sequence), sequence)),
         }
     }
     let units = group_by_read_unit(records.iter().copied().filter(|record| !record.location.is_on_servers()));
@@ -94,20 +111,15 @@ fn list_share_parts<'a>(
     let slot_parts = slots.into_iter().map(|records| {
         (sequences_by_first_slot.remove(&records[0].location.slot).unwrap_or_default(), compute_weight(&records))
     });
-    let disk_parts = sequences_by_disk.into_values().map(|records| {
-        let weight = compute_weight(&records);
-        (records, weight)
+    server_sequences.sort_by_cached_key(|(_, sequence)| (sequence[0].location.source, sequence[0].location.slot));
+    let mut retained_size = 0;
+    let newest_excess = server_sequences.iter().rposition(|(weight, _)| {
+        retained_size += weight;
+        retained_size > recoverer.config.log_size_target
     });
-    slot_parts.chain(disk_parts).collect()
-}
-
-/// Orders the sequences that start on log servers by age, so that each batch of a large share is a dense range of their
-/// journals.
-fn sort_server_sequences(records: &mut Vec<LoggedRecord>) {
-    let mut sequences = split_into_sequences(std::mem::take(records), |record| record.dependency_count);
-    let get_position = |location: RecordLocation| location.is_on_servers().then_some((location.source, location.slot));
-    sequences.sort_by_key(|sequence| get_position(sequence[0].location));
-    records.extend(sequences.into_iter().flatten());
+    let retained = server_sequences.split_off(newest_excess.map_or(0, |index| index + 1));
+    let server_parts = server_sequences.into_iter().map(|(weight, sequence)| (sequence, weight / SERVER_SHARE_FACTOR));
+    (slot_parts.chain(server_parts).collect(), retained.into_iter().flat_map(|(_, sequence)| sequence).collect())
 }
 
 /// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk. `get_age`
@@ -115,31 +127,33 @@ fn sort_server_sequences(records: &mut Vec<LoggedRecord>) {
 pub(super) async fn repack_records(
     repacker @ Repacker { recoverer, sources, .. }: Repacker<'_>,
     records: &[&LoggedRecord],
-    peers: &[Peer],
+    peers: PeerSearch,
     get_age: impl Fn(SlotId) -> u64,
 ) -> BTreeMap<RecordId, ChangeSet> {
-    let share_size = get_share_size(recoverer);
+    let (share_size, (parts, retained_records)) =
+        (get_share_size(recoverer), list_share_parts(recoverer, records, get_age));
+    let has_several_shares = parts.iter().rev().skip(1).map(|(_, weight)| weight).sum::<u64>() >= share_size;
+    let peers = &if has_several_shares { peers.await } else { Vec::new() };
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
-    let (mut shares, mut last_size) = (Vec::new(), u64::MAX);
-    for (sequences, weight) in list_share_parts(records, get_age) {
+    let create_share =
+        || RepackShare { log_id: sources.log_id, log_stores: sources.log_stores.clone(), records: Vec::new() };
+    let (mut shares, mut last_size) = (vec![create_share()], 0);
+    for (sequences, weight) in parts {
         // All that no peer is left for is one share, which takes the fewest PUTs.
         if last_size >= share_size && shares.len() <= delegated_count {
-            shares.push(RepackShare {
-                log_id: sources.log_id,
-                log_stores: sources.log_stores.clone(),
-                records: Vec::new(),
-            });
+            shares.push(create_share());
             last_size = 0;
         }
         last_size += weight;
-        shares.last_mut().expect("a share was pushed").records.extend(sequences.into_iter().cloned());
+        shares.last_mut().expect("shares is not empty").records.extend(sequences.into_iter().cloned());
     }
-    shares.retain(|share| !share.records.is_empty());
-    shares.iter_mut().for_each(|share| sort_server_sequences(&mut share.records));
+    let delegated_count = delegated_count.min(shares.len());
+    shares.resize_with(delegated_count + 1, create_share);
+    shares[delegated_count].records.extend(retained_records.into_iter().cloned());
 
     let repack_share = async |(index, share): (usize, &RepackShare)| {
         let repack_locally = || async { share.repack(repacker).await.into_iter().flatten().flatten().collect() };
-        if index >= delegated_count || shares.len() == 1 {
+        if index >= delegated_count || share.records.is_empty() {
             return repack_locally().await;
         }
         let mut request = std::pin::pin!(request_repack(repacker, &peers[index % peers.len()], share));

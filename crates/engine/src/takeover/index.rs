@@ -108,6 +108,13 @@ impl LogIndex {
         }
     }
 
+    /// Sends `key` to the receiver of new disks, unless the disk is excluded from this pass.
+    pub fn announce_disk(&self, key: &DiskKey) {
+        if !self.selection.lock().is_excluded(key) {
+            drop(self.new_disks.send(key.clone()));
+        }
+    }
+
     pub fn raise_main_ends(&mut self, ends: &[u64]) {
         merge_ends(&mut self.main_ends, ends);
     }

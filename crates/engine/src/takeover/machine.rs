@@ -19,6 +19,7 @@ use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutc
 use wakedisk_store::Class;
 
 use super::attempt::{EarlyReads, release_disks};
+use super::peers::Peer;
 use super::progress::Takeover;
 use super::{Goal, Recoverer, TakeoverRequest, damage};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
@@ -134,7 +135,7 @@ impl Machine<'_> {
     }
 
     fn describe_claim(&self) -> Claim {
-        self.takeover.describe_claim(&self.recoverer.config.host_name)
+        self.takeover.describe_claim(&self.recoverer.config, self.recoverer.logs.get_newest().map(|log| log.id))
     }
 
     async fn swap_claim(&self, stored: &StoredDescriptor, claim: Claim) -> Result<DescriptorWrite> {
@@ -162,7 +163,29 @@ impl Machine<'_> {
         Ok(if self.goal == Goal::Abandon { State::Abandoning(written) } else { State::Replaying(written, early_reads) })
     }
 
-    async fn follow_claim(&self, stored: StoredDescriptor) -> Result<State> {
+    /// Returns once the claim of `stored` has ended, or passed to another host.
+    async fn follow_claim(&self, mut stored: StoredDescriptor) -> Result<State> {
+        let bind_claimant = |stored: &StoredDescriptor| {
+            let claim = stored.descriptor.claim.as_ref()?;
+            Peer::bind(&self.recoverer.logs, &claim.api_url, claim.own_log_id?)
+        };
+        let (log_id, claimant) = (stored.log_id, bind_claimant(&stored));
+        let poll_claim = async {
+            loop {
+                match self.poll_claim(stored).await? {
+                    State::Following(current) if bind_claimant(&current) == claimant => stored = current,
+                    state => return Ok(state),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            state = poll_claim => state,
+            never = self.takeover.disks.receive_updates(self.recoverer, log_id, claimant.clone()) => match never {},
+        }
+    }
+
+    async fn poll_claim(&self, stored: StoredDescriptor) -> Result<State> {
         let (environment, max_delay) = (&self.recoverer.environment, self.recoverer.config.heartbeat_interval);
         let waited = environment.get_boot_time().saturating_sub(self.takeover.lease_start.lock().unwrap_or_default());
         sleep((waited / POLL_DELAY_DIVISOR).min(max_delay).max(MIN_POLL_DELAY)).await;

@@ -6,6 +6,7 @@ mod attempt;
 mod clean_up;
 mod damage;
 mod delegate;
+mod disk_updates;
 mod evictions;
 mod holder;
 mod index;

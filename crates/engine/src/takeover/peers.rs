@@ -58,6 +58,11 @@ pub trait Peers: Send + Sync + 'static {
     async fn request_repack(&self, _peer: &Peer, _request: Bytes) -> Option<Bytes> {
         None
     }
+
+    /// The same for [`crate::Engine::get_disk_updates`].
+    async fn request_disk_updates(&self, _peer: &Peer, _request: Bytes) -> Option<Bytes> {
+        None
+    }
 }
 
 /// The result of [`Peers::request_release`].

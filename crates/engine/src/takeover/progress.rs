@@ -11,7 +11,9 @@ use tokio::time::Instant;
 use wakedisk_format::{Claim, DiskKey, LogDescriptor, LogId};
 
 use super::Goal;
+use super::disk_updates::DiskUpdates;
 use crate::bucket::StoredHead;
+use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 
 /// A takeover that has neither reached a further phase nor released a disk for this long lets other hosts race it.
@@ -44,8 +46,7 @@ pub(crate) struct Takeover {
     /// When records were last read, or their packs stored. That is no `progress`, since each attempt repeats it.
     pub(super) copied_at: Arc<Mutex<Instant>>,
     stall_cause: watch::Sender<Weak<EngineError>>,
-    /// Lets a wake proceed before the other disks of the log are released.
-    released_disks: Mutex<BTreeMap<DiskKey, Arc<SetOnce<StoredHead>>>>,
+    pub(super) disks: DiskUpdates,
     /// The disks whose records lack a key. Rule `ReportMissingKey`.
     key_failures: Mutex<BTreeMap<DiskKey, EngineError>>,
     pub(super) result: SetOnce<Result<LogDescriptor>>,
@@ -64,7 +65,7 @@ impl Takeover {
             progress: Mutex::new((Phase::Sealing, Instant::now())),
             copied_at: Arc::new(Mutex::new(Instant::now())),
             stall_cause: watch::Sender::default(),
-            released_disks: Mutex::default(),
+            disks: DiskUpdates::default(),
             key_failures: Mutex::default(),
             result: SetOnce::new(),
         }
@@ -113,7 +114,7 @@ impl Takeover {
         self.get_stall_cause().is_some() || self.get_progress_time().elapsed() >= PROGRESS_TIMEOUT
     }
 
-    pub(super) fn describe_claim(&self, host_name: &str) -> Claim {
+    pub(super) fn describe_claim(&self, config: &EngineConfig, own_log_id: Option<LogId>) -> Claim {
         let stall_cause = self.get_stall_cause().map(|cause| cause.to_string());
         let phase = match *self.phase.lock() {
             Phase::Sealing => "sealing and reading the log",
@@ -122,16 +123,13 @@ impl Takeover {
             Phase::ListingDisks => "listing the disks that the damaged log holds",
         };
         let is_stalled = self.is_stalled();
-        Claim { host_name: host_name.to_owned(), is_stalled, status: stall_cause.unwrap_or_else(|| phase.to_owned()) }
-    }
-
-    fn get_release(&self, key: &DiskKey) -> Arc<SetOnce<StoredHead>> {
-        self.released_disks.lock().entry(key.clone()).or_default().clone()
+        let status = stall_cause.unwrap_or_else(|| phase.to_owned());
+        Claim { host_name: config.host_name.clone(), api_url: config.api_url.clone(), own_log_id, is_stalled, status }
     }
 
     /// `stored` is a version of the head that the log does not hold.
     pub(super) fn record_release(&self, stored: StoredHead) {
-        if self.get_release(&stored.key).set(stored).is_ok() {
+        if self.disks.publish_release(stored) {
             self.record_progress();
         }
     }
@@ -145,16 +143,6 @@ impl Takeover {
     /// Fails if this takeover has lacked a key of the disk `key`, so that its failure is no evidence of damage.
     pub(super) fn check_disk_keys(&self, key: &DiskKey) -> Result<()> {
         self.key_failures.lock().get(key).cloned().map_or(Ok(()), Err)
-    }
-
-    /// Lists the unreleased disks that an operation has waited for.
-    pub(super) fn list_awaited_disks(&self) -> Vec<DiskKey> {
-        let released_disks = self.released_disks.lock();
-        released_disks.iter().filter(|(_, release)| !release.initialized()).map(|(key, _)| key.clone()).collect()
-    }
-
-    pub(super) async fn wait_for_release(&self, key: &DiskKey) -> StoredHead {
-        self.get_release(key).wait().await.clone()
     }
 
     /// Returns the `Recovered` descriptor.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wakedisk_format::{AttachmentId, BlockMask, LogDescriptor, LogId};
+use wakedisk_format::{AttachmentId, BlockMask, Head, LogDescriptor, LogId, ManifestRef};
 use wakedisk_store::{Class, Requester};
 
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::packs::fetcher::EntryKind;
 use crate::packs::layer::ChunkView;
 use crate::packs::manifest::Manifest;
 use crate::protocol::head::is_held_by;
@@ -49,19 +50,19 @@ impl Recoverer {
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
         tracing::trace!(log = %log_id, disk = %stored.key.name, "joined the takeover");
-        // The caller's first read or checkpoint needs these runs too, and a guest starts with chunk 0.
-        let (packs, manifest) = (self.packs.clone(), Manifest::new(stored.head.manifest.clone()));
-        let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
-        let preload = async move {
-            drop(manifest.load_directories(&packs.pages, requester).await);
-            drop(manifest.resolve_views(&packs.pages, requester, &mut [ChunkView::new(0, BlockMask::MAX)]).await);
+        self.start_preload(Class::Prefetch, stored.head.clone());
+        // These reads are due within a few round trips, but on a host without log servers they would delay commits.
+        let class = if self.config.log_servers.is_empty() { Class::Prefetch } else { Class::DemandRead };
+        let preload_manifest = |manifest: ManifestRef| {
+            if !manifest.runs.is_empty() {
+                self.start_preload(class, Head { manifest, ..stored.head.clone() });
+            }
         };
-        self.supervisor.spawn_task("disk", preload);
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
         loop {
             let (goal, takeover) = (request.goal, self.start_takeover(request));
             let wait_for_release = async {
-                let released = takeover.wait_for_release(&stored.key).await;
+                let released = takeover.disks.wait_for_release(&stored.key).await;
                 // A wake that was in flight on the log's host can make a released head name the log again.
                 if released.head.swap_count > stored.head.swap_count { released } else { pending().await }
             };
@@ -73,6 +74,7 @@ impl Recoverer {
                 // The caller holds the disk's locks. The takeover has its own task, and continues.
                 () = wait_for_request_end() => return Err(EngineError::Expired),
                 current = self.poll_head(stored, log_id) => return Ok(Release::HeadChanged(current.into())),
+                never = takeover.disks.watch_manifest(&stored.key, preload_manifest) => match never {},
             };
             let goal = match (goal, policy, result) {
                 (Goal::Repair, _, result) => {
@@ -96,6 +98,25 @@ impl Recoverer {
             };
             request = TakeoverRequest::new(log_id, goal);
         }
+    }
+
+    /// The first read or checkpoint after the release needs the runs of `head`, and a guest starts with chunk 0.
+    fn start_preload(&self, class: Class, head: Head) {
+        let (packs, manifest) = (self.packs.clone(), Manifest::new(head.manifest.clone()));
+        let requester = Requester { class, owner: head.id.into() };
+        self.supervisor.spawn_task("disk", async move {
+            let mut views = [ChunkView::new(0, BlockMask::MAX)];
+            // Errors are left to the reads that need the data.
+            drop(manifest.load_directories(&packs.pages, requester).await);
+            drop(manifest.resolve_views(&packs.pages, requester, &mut views).await);
+            let locations = views[0].fragments.iter().map(|fragment| fragment.location);
+            let missing = Vec::from_iter(locations.filter(|location| packs.fetcher.is_missing(*location)));
+            if class == Class::DemandRead
+                && let Ok(keys) = packs.keys.load_disk_keys(&head).await
+            {
+                drop(packs.fetcher.fetch_with_neighbors(requester, &keys, EntryKind::Frame, &missing, &[]).await);
+            }
+        });
     }
 
     /// Only the head counts: another host may have released the disk, and deleted the slots, meanwhile.

@@ -17,10 +17,9 @@ use wakedisk_format::{
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
-use super::delegate::{check_packs, fits_in_one_share, is_repacked, repack_records};
+use super::delegate::{PeerSearch, check_packs, fits_in_one_share, is_repacked, repack_records};
 use super::index::LogIndex;
 use super::outline::{DiskOutline, get_epoch};
-use super::peers::Peer;
 use super::progress::{Phase, Takeover};
 use super::quorum::Quorum;
 use super::record_keys::RecordKeys;
@@ -43,7 +42,7 @@ const EXTENT_SIZE: u64 = 192;
 /// How long the release of one disk waits for requests that only concern other disks.
 const OTHER_DISKS_TIMEOUT: Duration = Duration::from_secs(5);
 
-type ChangesByRecord = BTreeMap<RecordId, ChangeSet>;
+type ChangesByRecord = Arc<BTreeMap<RecordId, ChangeSet>>;
 pub(super) type HeadReads = BTreeMap<DiskKey, BoxFuture<'static, Result<StoredHead>>>;
 
 /// A disk that has records or an interim checkpoint in the log.
@@ -65,7 +64,7 @@ pub(super) struct SealedLog {
     pub table: CheckpointTable,
     /// Some heads, which may be older than the seals.
     pub early_heads: HeadReads,
-    pub peers: Vec<Peer>,
+    pub peers: PeerSearch,
 }
 
 pub(super) async fn replay_log(
@@ -217,7 +216,7 @@ struct Replay<'a> {
     table: CheckpointTable,
     keys: &'a Arc<RecordKeys>,
     uploads: PackUploads,
-    peers: Vec<Peer>,
+    peers: PeerSearch,
 }
 
 impl Replay<'_> {
@@ -245,7 +244,10 @@ impl Replay<'_> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
         let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
-        let repacked = repack_records(self.get_repacker(), &records, &self.peers, get_age).await;
+        for stored in disks.iter().flat_map(|disk| &disk.stored).filter(|stored| is_held_by(&stored.head, log_id)) {
+            self.takeover.disks.publish_manifest(&stored.key, self.table.advance_head(&stored.head).manifest);
+        }
+        let repacked = Arc::new(repack_records(self.get_repacker(), &records, self.peers.clone(), get_age).await);
         tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
         let _reservation =
             self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
@@ -266,7 +268,7 @@ impl Replay<'_> {
         let release = |key: DiskKey| async move {
             let stored = self.recoverer.heads.read_existing_head(Class::Control.into(), &key).await;
             let disk = LoggedDisk { key, stored, records: DiskRecords::new(), outline: None };
-            self.release_disk(&disk, &ChangesByRecord::new()).await
+            self.release_disk(&disk, &ChangesByRecord::default()).await
         };
         let (mut releases, mut deadline) = (FuturesUnordered::new(), Instant::now() + OTHER_DISKS_TIMEOUT);
         loop {
@@ -275,7 +277,7 @@ impl Replay<'_> {
                 // After a failure, the operation waits for the end of the takeover.
                 Some(_) = releases.next() => {}
                 () = sleep_until(deadline) => {
-                    let keys = self.takeover.list_awaited_disks().into_iter();
+                    let keys = self.takeover.disks.list_awaited_disks().into_iter();
                     releases.extend(keys.filter(|key| known_disks.insert(key.clone())).map(release));
                     deadline = Instant::now() + OTHER_DISKS_TIMEOUT;
                 }
@@ -320,8 +322,11 @@ impl Replay<'_> {
             let replacement_id = is_evicted.then(|| self.recoverer.environment.generate_id());
             recover_disk(&mut head, self.log_id, generation, manifest, replacement_id);
             tracing::trace!(log = %self.log_id, disk = %stored.key.name, "stored the run");
+            self.takeover.disks.publish_manifest(&stored.key, head.manifest.clone());
             self.wait_for_lease_end().await;
-            stored = self.recoverer.heads.swap_head(requester, &stored, head).await?.into_current();
+            let heads = self.recoverer.heads.clone();
+            let swap = async move { heads.swap_head(requester, &stored, head).await };
+            stored = self.recoverer.supervisor.run_in_task("head swap", swap).await?.into_current();
         }
         tracing::trace!(log = %self.log_id, disk = %stored.key.name, "released the disk");
         self.takeover.record_release(stored);
@@ -388,7 +393,12 @@ impl Replay<'_> {
                 reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
             }
         }
-        available.for_each(|record| merged.apply_change_set(&repacked[&record.id]));
+        let (ids, repacked) = (Vec::from_iter(available.map(|record| record.id)), repacked.clone());
+        let apply_changes = move || {
+            ids.iter().for_each(|id| merged.apply_change_set(&repacked[id]));
+            merged
+        };
+        let merged = recoverer.environment.run_blocking(apply_changes).await;
         reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
         Ok(merged)
     }
@@ -416,12 +426,19 @@ impl Replay<'_> {
         if !self.descriptor.log_stores.is_empty() || !self.descriptor.server_groups.is_empty() {
             check_changes(recoverer, head, &changes).await?;
         }
-        let allocate_pack = || allocate_pack(recoverer, head.id, head.epoch);
-        let mut sink =
-            PackSink::new(PackWriter { packs: &recoverer.packs, requester, is_cached: true }, &allocate_pack);
-        let runs = append_run(&mut sink, &head.manifest.runs, changes.into()).await;
-        self.uploads.record_last_upload(head.id);
-        sink.finish().await;
+        let (task_recoverer, disk_id, epoch) = (recoverer.clone(), head.id, head.epoch);
+        let (runs, urgency) = (head.manifest.runs.clone(), self.uploads.get_urgency_guard(disk_id));
+        // One thread would take longer to send the requests of all disks than the store takes to answer them.
+        let store_run = async move {
+            let allocate_pack = || allocate_pack(&task_recoverer, disk_id, epoch);
+            let writer = PackWriter { packs: &task_recoverer.packs, requester, is_cached: true };
+            let mut sink = PackSink::new(writer, &allocate_pack);
+            let runs = append_run(&mut sink, &runs, changes.into()).await;
+            drop(urgency);
+            sink.finish().await;
+            runs
+        };
+        let runs = recoverer.supervisor.run_in_task("takeover run", store_run).await;
         let manifest = ManifestRef { runs, history: head.manifest.history };
         Ok((generation, manifest))
     }

@@ -35,7 +35,7 @@ impl Recoverer {
             _ = takeover.wait_for_stall() => {}
         }
         takeover.check_disk_keys(&stored.key)?;
-        let salvaged = takeover.wait_for_release(&stored.key).now_or_never();
+        let salvaged = takeover.disks.wait_for_release(&stored.key).now_or_never();
         Ok(salvaged.filter(|salvaged| salvaged.etag == stored.etag).map(|salvaged| salvaged.head))
     }
 }

@@ -96,7 +96,7 @@ impl Recoverer {
 
     /// Returns at most `max_count`. The wakes that wait for a takeover use up the host's budget for hedging, so the few
     /// requests that they all depend on are outside it.
-    fn choose_copy_count(&self, max_count: usize) -> usize {
+    pub(super) fn choose_copy_count(&self, max_count: usize) -> usize {
         let is_throttled = self.slots.get_store().get_throttle_factor(Direction::Read) > 1.0;
         if is_throttled { 1 } else { max_count.min(self.config.read_hedge_count).max(1) }
     }

@@ -45,7 +45,7 @@ impl DiskSelection {
             deferred_count: 0,
             outlined_disks: BTreeSet::new(),
             only_disk: takeover.salvaged_disk.clone(),
-            awaited_disks: takeover.list_awaited_disks().into_iter().collect(),
+            awaited_disks: takeover.disks.list_awaited_disks().into_iter().collect(),
         }
     }
 

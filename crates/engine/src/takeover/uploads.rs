@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, PackPosition, keys};
 use wakedisk_store::{Class, Failure, Method, Requester};
 
@@ -71,8 +71,10 @@ impl PackUploads {
         }
     }
 
-    pub fn record_last_upload(&self, disk_id: DiskId) {
-        self.urgent_disk.iter().filter(|(id, _)| *id == disk_id).for_each(|(_, is_uploading)| is_uploading.cancel());
+    /// If `disk_id` is the urgent disk, the others yield to it until the result is dropped.
+    pub fn get_urgency_guard(&self, disk_id: DiskId) -> Option<DropGuard> {
+        let (_, is_uploading) = self.urgent_disk.as_ref().filter(|(id, _)| *id == disk_id)?;
+        Some(is_uploading.clone().drop_guard())
     }
 
     pub fn get_disk_failure(&self, disk_id: DiskId) -> Arc<DiskFailure> {

@@ -75,6 +75,12 @@ impl Peers for HostRegistry {
         let engine = engine.upgrade()?;
         process.run(async move { engine.repack_share(&request).await }).await?.ok()
     }
+
+    async fn request_disk_updates(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
+        let (engine, process) = self.hosts.lock().get(&peer.api_url)?.clone();
+        let engine = engine.upgrade()?;
+        process.run(async move { engine.get_disk_updates(&request).await }).await?.ok()
+    }
 }
 
 #[derive(Default)]

@@ -83,6 +83,8 @@ define_message!(Claim => ClaimMessage {
     #[prost(string, tag = "1")] host_name: String,
     #[prost(bool, tag = "2")] is_stalled: bool,
     #[prost(string, tag = "3")] status: String,
+    #[prost(string, tag = "140")] api_url: String,
+    #[prost(bytes = "vec", optional, tag = "141")] own_log_id: Option<IdBytes>,
 });
 
 define_message!(LogStoreAddress => LogStoreMessage {

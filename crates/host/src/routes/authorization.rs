@@ -72,7 +72,7 @@ pub async fn check_scope(
     let Some(Extension(principal)) = principal else { return Ok(next.run(request).await) };
     let is_allowed = match &principal {
         Principal::Host => true,
-        Principal::Admin => !matches!(path, "/v1/host/repack" | "/v1/host/backup-jobs"),
+        Principal::Admin => !matches!(path, "/v1/host/repack" | "/v1/host/disk-updates" | "/v1/host/backup-jobs"),
         Principal::ReadOnly => method.is_safe() && !path.starts_with("/v1/exports"),
         Principal::Backup => is_backup_route(method, path),
         Principal::Metrics => path == "/metrics",

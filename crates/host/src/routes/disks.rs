@@ -89,7 +89,9 @@ pub fn describe_creation(creation: wakedisk_engine::Creation) -> Creation {
 }
 
 fn describe_takeover(claim: Option<&Claim>) -> String {
-    let Some(Claim { host_name, is_stalled, status }) = claim else { return "its host is being taken over".to_owned() };
+    let Some(Claim { host_name, is_stalled, status, .. }) = claim else {
+        return "its host is being taken over".to_owned();
+    };
     format!("its host's takeover is {} on host {host_name}: {status}", if *is_stalled { "stalled" } else { "running" })
 }
 

@@ -24,8 +24,8 @@ mod maintenance;
 mod openapi;
 mod preconditions;
 mod redaction;
-mod repack;
 mod request_gate;
+mod takeover;
 mod tenants;
 mod transfers;
 mod usage;
@@ -61,7 +61,7 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .merge(lost_log::build_routes())
         .merge(fsck::build_routes())
         .merge(maintenance::build_routes())
-        .merge(repack::build_routes())
+        .merge(takeover::build_routes())
         .merge(tenants::build_routes())
         .merge(transfers::build_routes())
         .merge(usage::build_routes())

@@ -71,7 +71,9 @@ async fn each_scope_reaches_only_its_routes() {
         all_routes.iter().filter(|route| is_selected(route)).cloned().collect::<Vec<_>>()
     };
     assert!(all_routes.len() > 30 && all_routes.contains(&"POST /v1/host/repack".to_owned()));
-    let is_for_admin = |route: &str| !["POST /v1/host/repack", "POST /v1/host/backup-jobs"].contains(&route);
+    let is_for_admin = |route: &str| {
+        !["POST /v1/host/repack", "POST /v1/host/disk-updates", "POST /v1/host/backup-jobs"].contains(&route)
+    };
     assert_eq!(list_allowed_routes("admin-token").await, select_routes(is_for_admin));
     let is_read_only = |route: &str| route.starts_with("GET ") && !route.starts_with("GET /v1/exports");
     assert_eq!(list_allowed_routes("reader").await, select_routes(is_read_only));

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wakedisk_format::{LogDescriptor, LogId, ServerGroup};
+use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, ServerGroup};
 use wakedisk_log_protocol::{FencedStream, LogServerError, LogServerResult, StreamId};
 
 pub(super) use self::clean_up::run_stream_sweeps;
@@ -134,7 +134,9 @@ impl FencedGroups {
         let fence = async |group: &ServerGroup| {
             let stream = get_stream_id(takeover.log_id, descriptor, group);
             let view = fence_group(recoverer, takeover, stream, group, wait).await;
-            GroupReader::new(&recoverer.log_servers, stream, group, Some(view))
+            let reader = GroupReader::new(&recoverer.log_servers, stream, group, Some(view));
+            recoverer.supervisor.spawn_task("member probe", reader.probe_avoided_members());
+            reader
         };
         let readers = join_all(descriptor.server_groups.iter().map(fence)).await;
         tracing::debug!(log = %takeover.log_id, "fenced the log servers");
@@ -143,12 +145,17 @@ impl FencedGroups {
         Self { readers, fenced_at: recoverer.environment.get_boot_time(), _reservation }
     }
 
-    /// Adds the records of every batch that may have been acknowledged to `index`.
-    pub async fn index_batches(&self, recoverer: &Recoverer, index: &Mutex<LogIndex>) -> Result<()> {
+    /// Adds the records of every batch that may have been acknowledged to `index`, except those that `table` covers.
+    pub async fn index_batches(
+        &self,
+        recoverer: &Recoverer,
+        index: &Mutex<LogIndex>,
+        table: &Arc<CheckpointTable>,
+    ) -> Result<()> {
         for reader in &self.readers {
             let decode_batches = |numbers: Vec<u64>| {
-                let reader = reader.clone();
-                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers))
+                let (reader, table) = (reader.clone(), table.clone());
+                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers, &table))
             };
             let jobs =
                 Vec::from_iter(reader.get_view().list_needed_batches().chunks(BATCHES_PER_JOB).map(<[u64]>::to_vec));
@@ -177,10 +184,10 @@ impl FencedGroups {
     }
 }
 
-fn decode_batches(reader: &GroupReader, numbers: &[u64]) -> Result<Vec<RecordCopy>> {
+fn decode_batches(reader: &GroupReader, numbers: &[u64], table: &CheckpointTable) -> Result<Vec<RecordCopy>> {
     let mut copies = Vec::new();
     for number in numbers {
-        copies.extend(reader.decode_batch(*number)?);
+        copies.extend(reader.decode_batch(*number)?.filter(|copy| !table.covers_record(copy.entry.id)));
     }
     Ok(copies)
 }

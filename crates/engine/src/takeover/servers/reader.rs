@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tokio::sync::{Semaphore, SetOnce};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wakedisk_format::{BatchId, FormatError, LogId, ServerGroup, decode_batch_index};
 use wakedisk_log_protocol::{BatchRange, LogServerClient, StreamId};
 use wakedisk_store::Requester;
@@ -24,7 +24,7 @@ use crate::takeover::source::LogSource;
 /// One request reads about this many bytes.
 const REQUEST_SIZE: u64 = 1 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 12;
-/// After this long without an answer, a request also goes to the next member.
+/// Once a member has answered no request for this long, those that wait for it also go to the next member.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A member has this long for each `REQUEST_SIZE` of a request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,12 +34,27 @@ struct Member {
     client: Result<Arc<dyn LogServerClient>>,
     /// It is asked last, because it has not answered the fence, or its latest read failed or was hedged.
     is_avoided: AtomicBool,
+    /// The reads that it has answered.
+    answer_count: AtomicUsize,
+}
+
+impl Member {
+    async fn read_ranges(&self, stream: StreamId, ranges: Vec<BatchRange>) -> Result<Vec<Option<Bytes>>, String> {
+        let client = self.client.as_ref().map_err(ToString::to_string)?;
+        let size: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
+        let read_timeout = REQUEST_TIMEOUT * (size / REQUEST_SIZE).max(1).saturating_as();
+        let read = client.read_ranges(stream, &ranges).map_err(|error| error.to_string());
+        let result = timeout(read_timeout, read).await.unwrap_or_else(|_| Err("it does not answer".into()));
+        self.is_avoided.store(result.is_err(), Relaxed);
+        self.answer_count.fetch_add(result.is_ok().into(), Relaxed);
+        result
+    }
 }
 
 pub(in crate::takeover) struct GroupReader {
     log_id: LogId,
     stream: StreamId,
-    members: Vec<Member>,
+    members: Arc<[Member]>,
     /// `None` on a host that only repacks a share.
     view: Option<GroupView>,
     permits: Semaphore,
@@ -59,6 +74,7 @@ impl GroupReader {
             url: member.url.clone(),
             client: servers.connect(&member.url),
             is_avoided: view.as_ref().is_some_and(|view| !view.has_answered(index)).into(),
+            answer_count: AtomicUsize::new(0),
         };
         Arc::new(Self {
             log_id: stream.log_id.into(),
@@ -108,14 +124,27 @@ impl GroupReader {
         indices
     }
 
-    async fn read_from_member(&self, member: &Member, ranges: Vec<BatchRange>) -> Result<Vec<Option<Bytes>>, String> {
-        let client = member.client.as_ref().map_err(ToString::to_string)?;
-        let size: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
-        let read_timeout = REQUEST_TIMEOUT * (size / REQUEST_SIZE).max(1).saturating_as();
-        let read = client.read_ranges(self.stream, &ranges).map_err(|error| error.to_string());
-        let result = timeout(read_timeout, read).await.unwrap_or_else(|_| Err("it does not answer".into()));
-        member.is_avoided.store(result.is_err(), Relaxed);
-        result
+    /// A fence does not wait for the last member. If that answers a small read, it gets its part of the others.
+    pub(super) fn probe_avoided_members(&self) -> impl Future<Output = ()> + use<> {
+        let (members, stream) = (self.members.clone(), self.stream);
+        let range = BatchRange { batch_number: self.get_view().group.floor, offset: 0, length: 0 };
+        async move {
+            let avoided = members.iter().filter(|member| member.is_avoided.load(Relaxed));
+            join_all(avoided.map(|member| member.read_ranges(stream, vec![range]))).await;
+        }
+    }
+
+    /// Returns after a `HEDGE_DELAY` in which the member has answered no read. One that is only busy is not hedged, which
+    /// would add to the load of the others.
+    async fn wait_for_member_timeout(&self, member_index: Option<usize>) {
+        let Some(member) = member_index.map(|index| &self.members[index]) else { return std::future::pending().await };
+        loop {
+            let answer_count = member.answer_count.load(Relaxed);
+            sleep(HEDGE_DELAY).await;
+            if member.answer_count.load(Relaxed) == answer_count {
+                return member.is_avoided.store(true, Relaxed);
+            }
+        }
     }
 
     /// Returns empty bytes for each of `ranges` that no member supplies.
@@ -127,29 +156,29 @@ impl GroupReader {
             let member_index = untried_members.next();
             if let Some(member_index) = member_index {
                 let indices = Vec::from_iter((0..ranges.len()).filter(|index| records[*index].is_none()));
-                let read = self.read_from_member(
-                    &self.members[member_index],
-                    indices.iter().map(|index| ranges[*index]).collect(),
-                );
+                let member_ranges = indices.iter().map(|index| ranges[*index]).collect();
+                let read = self.members[member_index].read_ranges(self.stream, member_ranges);
                 reads.push(async move { (member_index, indices, read.await) });
             }
-            match timeout(HEDGE_DELAY, reads.next()).await {
-                Ok(Some((_, indices, Ok(results)))) => {
+            let answer = tokio::select! {
+                biased;
+                answer = reads.next() => answer,
+                () = self.wait_for_member_timeout(member_index) => continue,
+            };
+            match answer {
+                Some((_, indices, Ok(results))) => {
                     indices
                         .into_iter()
                         .zip(results)
                         .for_each(|(index, bytes)| records[index] = records[index].take().or(bytes));
                 }
-                Ok(Some((index, _, Err(cause)))) if self.view.as_ref().is_some_and(|view| view.has_answered(index)) => {
+                Some((index, _, Err(cause))) if self.view.as_ref().is_some_and(|view| view.has_answered(index)) => {
                     failure = Some(format!("{}: {cause}", self.members[index].url));
                 }
-                Ok(Some(_)) => {}
-                Ok(None) => {
+                Some(_) => {}
+                None => {
                     drop(failure.map(|cause| self.failure.set(cause)));
                     break;
-                }
-                Err(_) => {
-                    member_index.into_iter().for_each(|index| self.members[index].is_avoided.store(true, Relaxed))
                 }
             }
         }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::WakeMode;
-use wakedisk_log_protocol::LogServerError;
-use wakedisk_test_support::LogFault;
+use wakedisk_log_protocol::{LogServerError, Request};
+use wakedisk_test_support::{LogFault, Method};
 
 use super::{assert_damaged, flush_to_two_servers, set_fault, start_scenario, start_stalled_wake};
 use crate::fixture::{Gate, Image, parse_name, sleep_seconds};
@@ -121,12 +122,77 @@ async fn peers_without_log_servers_repack_shares_beside_a_silent_server() {
     let scenario = start_scenario().await;
     let disks = crash_busy_holder(&scenario, 100).await;
     scenario.get_server(2).pause();
-    let start_host = |_| start_passive_host(&scenario.cluster, |config| config.log_size_target = 8 << 20);
+    let start_host = |_| start_passive_host(&scenario.cluster, |config| config.log_size_target = 1 << 20);
     let hosts = join_all((0..4).map(start_host)).await;
     for (name, image) in &disks {
         image.assert_equal(&*start_forced_wake(&hosts[0], name).await).await;
     }
     assert!(hosts.iter().map(|host| host.get_metric("repacked_shares")).sum::<f64>() >= 3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_a_log_within_its_size_target_without_peers_and_from_every_member() {
+    let scenario = start_scenario().await;
+    let mut image = Image::default();
+    for index in 0..48 {
+        image.write_blocks(&scenario.disk, index * 64..(index + 1) * 64).await;
+        assert!(try_flush(&scenario.disk).await);
+    }
+    scenario.holder.process.crash();
+    let host = start_passive_host(&scenario.cluster, |config| config.log_size_target = 16 << 20).await;
+    host.connection.set_latency(50..51);
+    host.server_connections.0[2].set_latency(5..6);
+    image.assert_equal(&*start_forced_wake(&host, "other").then(|_| start_forced_wake(&host, "disk")).await).await;
+    assert_eq!(scenario.peer.get_metric("repacked_shares"), 0.0);
+    let read_counts = Vec::from_iter(host.server_connections.0.iter().map(|server| server.count_requests("read")));
+    assert!(read_counts.iter().all(|count| *count >= 2), "read_counts={read_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_no_read_of_a_member_that_keeps_answering() {
+    let mut read_counts = Vec::new();
+    for delay_step in [Duration::ZERO, Duration::from_millis(150)] {
+        let mut scenario = start_scenario().await;
+        for index in 0..48 {
+            scenario.write_and_flush(index * 64..(index + 1) * 64).await;
+        }
+        scenario.holder.process.crash();
+        for connection in &scenario.peer.server_connections.0 {
+            let mut delay = Duration::ZERO;
+            connection.set_interceptor(move |request| {
+                let is_probe = matches!(request, Request::Read { ranges, .. } if ranges[0].length == 0);
+                (request.get_kind() == "read" && !is_probe).then(|| {
+                    delay += delay_step;
+                    LogFault::DelayResponse(delay)
+                })
+            });
+        }
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+        read_counts.push(scenario.peer.server_connections.count_requests("read"));
+    }
+    assert!(read_counts[0] >= 6 && read_counts[0] == read_counts[1], "read_counts={read_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_gets_the_released_head_and_its_runs_from_the_recoverer() {
+    let (mut scenario, swaps) = (start_scenario().await, Gate::default());
+    let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
+    scenario.cluster.cache_capacity = 16 << 20;
+    let follower = start_passive_host(&scenario.cluster, |config| config.log_servers = urls).await;
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    set_script(&scenario.peer, [hold_after(HEAD_PUT, 0, &swaps)]);
+    drop(start_forced_wake(&scenario.peer, "other"));
+    swaps.wait_until_reached().await;
+    let wake = start_forced_wake(&follower, "disk");
+    sleep_seconds(1).await;
+    set_script(&follower, [lose_requests(|request| request.method == Method::Get)]);
+    scenario.peer.connection.clear_interceptor();
+    swaps.open();
+    let disk = timeout(Duration::from_secs(1), wake).await.expect("the wake waits for a GET");
+    assert!(try_read(&disk).await, "the first read waits for a GET");
+    follower.connection.clear_interceptor();
+    scenario.image.assert_equal(&disk).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! `/v1/host/repack`: this host's share in another host's takeover.
+//! The requests between the hosts that take part in a takeover.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::error::{HostError, HostResult};
 const MAX_REQUEST_SIZE: usize = 16 << 20;
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(repack_share))
+    Routes::new().routes(routes!(repack_share)).routes(routes!(get_disk_updates))
 }
 
 /// Copy a share of a sealed log into packs
@@ -30,4 +30,13 @@ async fn repack_share(State(daemon): State<Arc<Daemon>>, body: Body) -> HostResu
         Ok::<_, HostError>(daemon.engine.repack_share(&request).await?)
     };
     daemon.run_with_timeout(repack).await
+}
+
+/// Wait for this host's takeover of a log to release disks
+///
+/// Only for hosts: the encoding of both bodies may change between releases.
+#[utoipa::path(post, path = "/v1/host/disk-updates", tag = "hosts", request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream"), (status = "default", body = ApiError)))]
+async fn get_disk_updates(State(daemon): State<Arc<Daemon>>, request: Bytes) -> HostResult<Bytes> {
+    Ok(daemon.engine.get_disk_updates(&request).await?)
 }
