@@ -245,6 +245,7 @@ impl Engine {
             counters: counters.clone(),
             memory: memory.clone(),
             logs: logs.clone(),
+            server_pool: server_pool.clone(),
         });
 
         let collector = Arc::new(Collector {

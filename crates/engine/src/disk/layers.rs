@@ -62,6 +62,8 @@ pub(super) struct Layers {
     pub record_window: RecordWindow,
     /// The host's `record_block_bytes` when `record_window` was last empty.
     pub record_window_start: u64,
+    /// The bytes of the blocks in the records for which no checkpoint has been requested.
+    pub logged_bytes: u64,
     /// What the running checkpoint or spill is writing.
     frozen: Option<Arc<Layer>>,
     spill: Option<Spill>,
@@ -255,6 +257,7 @@ impl Layers {
                 if has_spill || self.staged.get_metadata_count() > max_extent_count {
                     self.unlogged_generation = self.committed_generation;
                 } else {
+                    self.logged_bytes += self.staged.get_memory_bytes();
                     publish(self.committed_generation, &self.staged);
                 }
                 self.committed.apply_layer(take(&mut self.staged));
@@ -271,6 +274,7 @@ impl Layers {
     /// Freezes the committed generations for a checkpoint.
     pub fn freeze_committed(&mut self) -> Arc<Layer> {
         self.record_window.clear();
+        self.logged_bytes = 0;
         let committed = take(&mut self.committed);
         self.freeze_layer(committed)
     }

@@ -32,7 +32,8 @@ impl Disk {
     }
 
     /// A head that interim checkpoints have left behind until its deadline counts as uncheckpointed from then on.
-    pub(crate) fn get_uncheckpointed_since(&self) -> Option<Instant> {
+    /// Also returns the bytes of the blocks that the disk has logged since.
+    pub(crate) fn get_uncheckpointed_since(&self) -> Option<(Instant, u64)> {
         let mut state = self.state.lock();
         let interim = state.layers.interim.as_mut();
         if let Some(deadline) =
@@ -40,7 +41,7 @@ impl Disk {
         {
             state.uncheckpointed_since.get_or_insert(deadline);
         }
-        state.uncheckpointed_since
+        Some((state.uncheckpointed_since?, state.layers.logged_bytes))
     }
 
     pub(super) fn request_checkpoint(&self) {
@@ -59,7 +60,8 @@ impl Disk {
 
     /// Requests a checkpoint that is due by age.
     pub(crate) fn request_due_checkpoint(&self) {
-        self.state.lock().uncheckpointed_since = None;
+        let mut state = self.state.lock();
+        (state.uncheckpointed_since, state.layers.logged_bytes) = (None, 0);
         drop(self.requests.send(Request::DueCheckpoint));
     }
 

@@ -28,7 +28,8 @@ pub(super) async fn start_server_pool(
     supervisor: &Arc<Supervisor>,
 ) -> Result<Arc<ServerPool>> {
     let connect = |url: &String| Ok((url.clone(), log_servers.connect(url)?));
-    let pool = ServerPool::new(config.log_servers.iter().map(connect).collect::<Result<Vec<_>>>()?);
+    let pool =
+        ServerPool::new(config.log_servers.iter().map(connect).collect::<Result<Vec<_>>>()?, config.log_size_target);
     if pool.servers.is_empty() {
         return Ok(pool);
     }
@@ -40,6 +41,14 @@ pub(super) async fn start_server_pool(
     check_zones(&pool).inspect_err(|_| supervisor.stop_tasks())?;
     for LogServerInfo { url, error, .. } in pool.servers.iter().map(|server| server.get_info()) {
         error.inspect(|error| tracing::warn!(log_server = url, error, "a log server is not used until it works"));
+    }
+    let (log_size_target, limited_target) = (config.log_size_target, pool.get_limited_size_target());
+    if limited_target < log_size_target {
+        tracing::warn!(
+            log_size_target,
+            limited_target,
+            "a log server's --max-log-size is under four times --log-size-target, so this host takes more checkpoints"
+        );
     }
     Ok(pool)
 }
@@ -61,10 +70,13 @@ fn check_zones(pool: &ServerPool) -> Result<()> {
     if zones.len() + unknown_count >= expected_count {
         return Ok(());
     }
-    Err(EngineError::InvalidArgument(format!(
-        "--log-server needs servers in {expected_count} zones that accept this host, but {}",
-        descriptions.join("; ")
-    )))
+    let has_refusal =
+        pool.servers.iter().any(|server| matches!(server.get_status(), Some(Err(LogServerError::Refused(_)))));
+    let problem = match has_refusal {
+        true => "too many servers of --log-server refuse this host".to_owned(),
+        false => format!("--log-server needs servers in {expected_count} zones, as their --zone names them"),
+    };
+    Err(EngineError::InvalidArgument(format!("{problem}: {}", descriptions.join("; "))))
 }
 
 impl Engine {
@@ -102,6 +114,11 @@ impl Engine {
                 "log_server_groups",
                 "Groups of log servers that a takeover of this host would read",
                 group_count as f64,
+            ),
+            Metric::from_gauge(
+                "log_server_size_target_bytes",
+                "The --log-size-target, or less if a log server's --max-log-size has no room for it",
+                self.server_pool.get_limited_size_target() as f64,
             ),
             Metric::from_count("log_server_failures", "Times that this host stopped using a log server", failure_count),
         ]

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 use wakedisk_format::{CheckpointTable, DiskId, InterimCheckpoint, RecordId};
 
 use super::{Log, LogWriter};
@@ -66,5 +67,7 @@ pub(super) async fn publish_tables(writer: &LogWriter, log: &Log) {
                 .supervisor
                 .spawn_task("table deletion", async move { slots.delete_table(log_id, previous, precondition).await });
         }
+        // The next heartbeat then names a fresher table, so a takeover replays fewer records.
+        sleep(log.config.heartbeat_interval / 2).await;
     }
 }

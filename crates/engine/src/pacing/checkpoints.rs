@@ -1,6 +1,7 @@
 //! Fits background checkpoints into their share of the PUT budget. A checkpoint takes one PUT for its pack, and one for
 //! its head unless it is interim.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -100,6 +101,31 @@ pub(crate) fn choose_checkpoint_interval(
         .min(seconds_to_fill * MAX_LOG_FACTOR)
         .min(get_max_interval(config, seconds_to_fill, HEAD_RELEASE_DELAY).max(seconds_to_fill));
     Duration::saturating_from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
+}
+
+/// Returns whether a checkpoint of each of `disk_count` disks in every `interval` takes more than their share of PUTs.
+pub(crate) fn exceeds_put_share(config: &EngineConfig, disk_count: usize, interval: Duration) -> bool {
+    disk_count as f64 > get_put_rate(config, 1.0) * interval.as_secs_f64()
+}
+
+/// Ranks a disk that has collected `byte_count` bytes in the `age` since its last checkpoint. If the highest goes first, each disk's
+/// interval is inversely proportional to the square root of its rate, which takes the fewest checkpoints for a given sum of bytes.
+pub(crate) fn compute_urgency(byte_count: u64, age: Duration) -> u128 {
+    u128::from(byte_count) * age.as_millis()
+}
+
+/// Returns the indices of the most urgent of `backlogs`, without which the others have at most `max_bytes`. Each is the
+/// bytes of a disk that no checkpoint covers, and their age.
+pub(crate) fn select_excess_disks(backlogs: &[(u64, Duration)], max_bytes: u64) -> Vec<usize> {
+    let mut byte_count: u64 = backlogs.iter().map(|(byte_count, _)| byte_count).sum();
+    let mut indices = Vec::from_iter((0..backlogs.len()).filter(|_| byte_count > max_bytes));
+    indices.sort_by_cached_key(|index| Reverse(compute_urgency(backlogs[*index].0, backlogs[*index].1)));
+    indices.retain(|index| {
+        let is_excess = byte_count > max_bytes && backlogs[*index].1 >= MIN_CHECKPOINT_INTERVAL;
+        byte_count -= if is_excess { backlogs[*index].0 } else { 0 };
+        is_excess
+    });
+    indices
 }
 
 /// Spreads checkpoints evenly up to their deadlines, even if all disks became busy at the same moment. A burst of them

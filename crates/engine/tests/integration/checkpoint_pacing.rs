@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::EngineConfig;
-use wakedisk_test_support::Method;
+use wakedisk_test_support::{LogServerOptions, LogServers, Method};
 
-use crate::fixture::{Cluster, generate_block, sleep_seconds};
+use crate::fixture::{Cluster, Host, generate_block, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn many_busy_disks_stay_within_the_put_budget() {
@@ -68,4 +68,70 @@ async fn prepared_handover_postpones_due_checkpoints_briefly() {
     assert_eq!(disk.get_status().checkpoint_generation, 0);
     sleep_seconds(1).await;
     assert_eq!(disk.get_status().checkpoint_generation, 1);
+}
+
+async fn start_host_with_servers(
+    options: LogServerOptions,
+    configure: impl FnOnce(&mut EngineConfig),
+) -> (Cluster, Host) {
+    let log_servers = LogServers::with_options(3, 0, options);
+    let urls = log_servers.list_urls();
+    let cluster = Cluster { log_servers: Some(log_servers), ..Cluster::default() };
+    let host = cluster.start_configured_host(|config| {
+        config.log_servers = urls;
+        configure(config);
+    });
+    let host = host.await;
+    (cluster, host)
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_disks_on_log_servers_get_more_checkpoints_than_quiet_ones() {
+    const QUIET_DISK_COUNT: u64 = 60;
+    const BUSY_FLUSH_SIZE: usize = 64 << 10;
+    let configure = |config: &mut EngineConfig| (config.put_budget, config.log_size_target) = (10, 2 << 20);
+    let (_cluster, host) = start_host_with_servers(LogServerOptions::default(), configure).await;
+    let start_guest = async |index: u64| {
+        let disk = host.create_awake_disk(&format!("disk-{index}")).await;
+        let (flush_size, delay_ms) = if index == 0 { (BUSY_FLUSH_SIZE, 25) } else { (4096, 1000 + index) };
+        let guest_disk = disk.clone();
+        tokio::spawn(async move {
+            for value in (1..=u8::MAX).cycle() {
+                guest_disk.write(0, vec![value; flush_size].into()).await.unwrap();
+                guest_disk.flush().await.unwrap();
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+        });
+        disk
+    };
+    let disks = join_all((0..=QUIET_DISK_COUNT).map(start_guest)).await;
+    sleep_seconds(30).await;
+    let (initial_count, mut max_generation_count) = (host.get_metric("checkpoints"), 0);
+    for _ in 0..60 {
+        sleep_seconds(1).await;
+        let status = disks[0].get_status();
+        max_generation_count = max_generation_count.max(status.generation - status.checkpoint_generation);
+    }
+    // Equal intervals of 4.5 s would take 800 checkpoints, and leave up to 12 MiB of the busy disk uncovered.
+    let checkpoint_count = host.get_metric("checkpoints") - initial_count;
+    let max_busy_bytes = max_generation_count * BUSY_FLUSH_SIZE as u64;
+    assert!(
+        checkpoint_count < 300.0 && max_busy_bytes < 8 << 20,
+        "checkpoint_count={checkpoint_count} max_busy_bytes={max_busy_bytes}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_stays_within_the_limit_of_its_servers() {
+    let options = LogServerOptions { max_log_bytes: 4 << 20, ..LogServerOptions::default() };
+    let (_cluster, host) = start_host_with_servers(options, |_| {}).await;
+    let disk = host.create_awake_disk("disk").await;
+    for index in 0..3000 {
+        disk.write(0, generate_block(2 * index + 1)).await.unwrap();
+        disk.write(4096, generate_block(2 * index + 2)).await.unwrap();
+        disk.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(host.get_metric("log_server_size_target_bytes"), f64::from(1 << 20));
+    assert_eq!(host.get_metric("log_server_fallback_records"), 0.0);
 }

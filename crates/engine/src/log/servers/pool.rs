@@ -20,6 +20,8 @@ const MIN_QUARANTINE: Duration = Duration::from_secs(1);
 const MAX_QUARANTINE: Duration = Duration::from_secs(60);
 /// A server that has used more of its capacity joins no new group.
 const MAX_USED_FRACTION: f64 = 0.9;
+/// A log takes up to three times its size target, and the padding of its batches.
+const SPACE_PER_SIZE_TARGET: u64 = 4;
 
 /// What a host knows about one of its log servers.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,6 +47,7 @@ struct Health {
     /// The latest answer. `None` before the first one, and from a failure until the next one.
     status: Option<LogServerResult<ServerStatus>>,
     zone: Option<String>,
+    max_log_bytes: Option<u64>,
     failure_count: u64,
     quarantine: Option<Quarantine>,
 }
@@ -110,12 +113,16 @@ pub(crate) struct ServerPool {
     pub servers: Vec<Server>,
     /// Signals that a server has failed or has begun to answer.
     pub has_changed: Notify,
+    log_size_target: u64,
 }
 
 impl ServerPool {
-    pub fn new(clients: impl IntoIterator<Item = (String, Arc<dyn LogServerClient>)>) -> Arc<Self> {
+    pub fn new(
+        clients: impl IntoIterator<Item = (String, Arc<dyn LogServerClient>)>,
+        log_size_target: u64,
+    ) -> Arc<Self> {
         let servers = clients.into_iter().map(|(url, client)| Server { url, client, health: Mutex::default() });
-        Arc::new(Self { servers: servers.collect(), has_changed: Notify::new() })
+        Arc::new(Self { servers: servers.collect(), has_changed: Notify::new(), log_size_target })
     }
 
     /// Keeps the status of one server up to date.
@@ -154,7 +161,7 @@ impl ServerPool {
     fn record_status(&self, server: &Server, status: LogServerResult<ServerStatus>) {
         let mut health = server.health.lock();
         if let Ok(status) = &status {
-            health.zone = Some(status.identity.zone.clone());
+            (health.zone, health.max_log_bytes) = (Some(status.identity.zone.clone()), Some(status.max_log_bytes));
         }
         let is_available = status.is_ok();
         if health.status.replace(status).map(|previous| previous.is_ok()) != Some(is_available) {
@@ -173,6 +180,12 @@ impl ServerPool {
         (health.status, health.quarantine) = (None, Some(Quarantine { end: now + duration, duration, cause }));
         health.failure_count += 1;
         self.has_changed.notify_waiters();
+    }
+
+    /// Returns `log_size_target`, or less if a log with that target would exceed the `max_log_bytes` of a server.
+    pub fn get_limited_size_target(&self) -> u64 {
+        let limits = self.servers.iter().filter_map(|server| server.health.lock().max_log_bytes);
+        limits.map(|limit| limit / SPACE_PER_SIZE_TARGET).fold(self.log_size_target, u64::min).max(1)
     }
 
     /// Returns whether another server in the zone of `server_index` is usable, and has not failed recently.
