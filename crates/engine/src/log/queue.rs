@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use az::SaturatingAs;
 use bytes::Bytes;
@@ -49,6 +50,10 @@ struct PendingRecord {
     /// The recent bytes of its disk when it arrived.
     disk_bytes: f64,
     checkpoint_rank: Sequence,
+    /// When it was queued for the main bucket, which keeps sending it until it is durable.
+    main_queued_at: Option<Instant>,
+    /// It was queued for the fast tier, and has not been redirected since.
+    is_in_fast_tier: bool,
 }
 
 /// A disk in one epoch.
@@ -204,17 +209,24 @@ impl LogQueue {
         disk.recent_bytes.add_bytes(byte_count as f64, now);
         let entry = CommitEntry::new(disk.disk_key.clone(), id, &bytes, false);
         let checkpoint_rank = *disk.checkpoint_rank.get_or_insert(sequence);
-        self.pending.insert(
-            sequence,
-            PendingRecord { entry, bytes, durability: disk.durability.clone(), disk_bytes, checkpoint_rank },
-        );
+        let (durability, main_queued_at, is_in_fast_tier) = (disk.durability.clone(), None, false);
+        let record =
+            PendingRecord { entry, bytes, durability, disk_bytes, checkpoint_rank, main_queued_at, is_in_fast_tier };
+        self.pending.insert(sequence, record);
         self.enqueue_record(sequence, route, now);
         Some(route)
     }
 
-    /// Returns false if the record is no longer pending.
+    /// Returns false if the record is no longer pending, or the main bucket has it already.
     fn enqueue_record(&mut self, sequence: Sequence, Route { destination, is_large }: Route, now: Instant) -> bool {
-        let Some(record) = self.pending.get(&sequence) else { return false };
+        let Some(record) = self.pending.get_mut(&sequence) else { return false };
+        record.is_in_fast_tier = destination == Destination::FastTier;
+        if destination == Destination::MainBucket {
+            if record.main_queued_at.is_some() {
+                return false;
+            }
+            record.main_queued_at = Some(now);
+        }
         let (byte_count, disk_bytes) = (record.bytes.len(), record.disk_bytes);
         let candidate = Candidate { sequence, byte_count, is_large, disk_bytes, sends: SendHistory::new(now) };
         let queue = &mut self.waiters[destination as usize][usize::from(is_large)];
@@ -245,6 +257,25 @@ impl LogQueue {
             self.enqueue_record(record.sequence, Route { destination, is_large: record.is_large }, now)
         };
         records.iter().flat_map(FairQueue::iter).filter(redirect).count()
+    }
+
+    /// Queues the records that have waited for the main bucket for `min_age` for the fast tier too. `choose_route` gets the
+    /// size of each, and returns `None` if the fast tier does not take it.
+    pub fn return_overdue_records(
+        &mut self,
+        min_age: Duration,
+        now: Instant,
+        choose_route: impl Fn(usize) -> Option<Route>,
+    ) {
+        if self.copyable.is_empty() && !self.has_waiters(Destination::MainBucket) {
+            return;
+        }
+        let select_record = |(sequence, record): (&Sequence, &PendingRecord)| {
+            let is_overdue = !record.is_in_fast_tier && record.main_queued_at? + min_age <= now;
+            Some((*sequence, is_overdue.then(|| choose_route(record.bytes.len()))??))
+        };
+        let routes = BTreeMap::from_iter(self.pending.iter().filter_map(select_record));
+        routes.into_iter().for_each(|(sequence, route)| _ = self.enqueue_record(sequence, route, now));
     }
 
     /// Drops everything that waits for a slot. With no disks left, no floor rises any more.
@@ -288,7 +319,8 @@ impl LogQueue {
         let (mut contents, mut new_bytes) = (Vec::with_capacity(sequences.len()), 0);
         for sequence in &sequences {
             let record = &self.pending[sequence];
-            let sent = self.copyable.get_mut(sequence).map(|sent| sent.sends.record_send(now));
+            let sent = self.copyable.get_mut(sequence).filter(|_| route.destination == Destination::MainBucket);
+            let sent = sent.map(|sent| sent.sends.record_send(now));
             if sent.is_none() {
                 let queue = &mut waiters[usize::from(route.is_large)];
                 let candidate = std::iter::from_fn(|| queue.pop()).find(|record| record.sequence == *sequence);

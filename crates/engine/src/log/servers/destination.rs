@@ -5,17 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::Instant;
 use wakedisk_format::LogDescriptor;
-use wakedisk_log_protocol::MAX_BATCH_SIZE;
 
-use super::sender::ServerLog;
+use super::sender::{ServerLog, must_spill};
 use crate::log::destination::{Admission, FastTier, LogDestination};
 use crate::log::queue::Sequence;
 use crate::log::{Log, LogWriter};
-use crate::pacing::commit::MAX_NEW_BYTES;
 use crate::protocol;
-
-/// The last record of a batch follows up to `MAX_NEW_BYTES` of others, and the index.
-const MAX_RECORD_BYTES: usize = MAX_BATCH_SIZE - MAX_NEW_BYTES - (1 << 20);
 
 impl LogDestination for ServerLog {
     fn start_tasks(self: Arc<Self>, writer: &Arc<LogWriter>, log: &Arc<Log>) {
@@ -42,9 +37,7 @@ impl LogDestination for ServerLog {
 
 impl FastTier for ServerLog {
     fn admit_record(&self, log: &Log, byte_count: usize, is_large: bool, _disk_bytes: f64) -> Admission {
-        // A record crosses the link once for each member. Uploads that hang in an outage do not use it.
-        let is_link_full = || log.uploads.is_link_full() && log.get_healthy_since().is_some();
-        if is_large && (byte_count > MAX_RECORD_BYTES || is_link_full()) {
+        if must_spill(log, byte_count, is_large) {
             log.counters.server_spilled_record_count.fetch_add(1, Relaxed);
             Admission::Spilled
         } else if self.state.lock().is_writable(is_large) && log.has_valid_lease() {

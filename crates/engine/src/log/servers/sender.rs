@@ -17,10 +17,14 @@ use super::state::{Outcome, RequestKind, ServerState, Target, Targets, UnusedStr
 use crate::bucket::create_stream_id;
 use crate::log::Log;
 use crate::log::queue::{Destination, LogQueue, Route};
-use crate::pacing::commit::MAX_NEW_BYTES;
+use crate::pacing::commit::{LARGE_RECORD_BYTES, MAX_NEW_BYTES};
 
 /// The unit of all timeouts of requests, which therefore need no timers of their own.
 const TICK: Duration = Duration::from_millis(50);
+/// A record that the main bucket has not stored within this time also goes to the servers, once they work again.
+const RETURN_DELAY: Duration = Duration::from_millis(500);
+/// The last record of a batch follows up to `MAX_NEW_BYTES` of others, and the index.
+const MAX_RECORD_BYTES: usize = log_protocol::MAX_BATCH_SIZE - MAX_NEW_BYTES - (1 << 20);
 const MAX_SMALL_BATCH_BYTES: usize = 256 << 10;
 
 /// A request that is registered, and not yet encoded.
@@ -151,6 +155,12 @@ impl ServerLog {
             queue.request_empty_batch();
         }
         let faults = state.record_tick(|batch| log.record_fallback(queue.redirect_batch(batch, now)));
+        if state.is_writable(false) && log.has_valid_lease() {
+            queue.return_overdue_records(RETURN_DELAY, now, |byte_count| {
+                let route = Route { destination: Destination::FastTier, is_large: byte_count > LARGE_RECORD_BYTES };
+                (!must_spill(log, byte_count, route.is_large) && state.is_writable(route.is_large)).then_some(route)
+            });
+        }
         let describe_fault = |(member_index, fault): (usize, MemberFault)| {
             let group = state.get_active_group()?;
             let cause = match fault {
@@ -164,6 +174,13 @@ impl ServerLog {
         };
         faults.into_iter().filter_map(describe_fault).collect()
     }
+}
+
+/// Returns whether a record goes to the main bucket even while the servers work.
+pub(super) fn must_spill(log: &Log, byte_count: usize, is_large: bool) -> bool {
+    // A record crosses the link once for each member. Uploads that hang in an outage do not use it.
+    let is_link_full = || log.uploads.is_link_full() && log.get_healthy_since().is_some();
+    is_large && (byte_count > MAX_RECORD_BYTES || is_link_full())
 }
 
 fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large: bool) -> Option<Transmission> {

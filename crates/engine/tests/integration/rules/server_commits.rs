@@ -250,6 +250,22 @@ async fn carries_guests_through_an_outage_of_a_minute_and_then_stalls() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flushes_that_fell_back_during_an_outage_of_the_bucket_return_to_the_servers() {
+    let mut scenario = start_scenario().await;
+    scenario.holder.cut_off_store();
+    for block in [0, 2] {
+        (0..2).for_each(|index| scenario.get_server(index).pause());
+        sleep(Duration::from_millis(400)).await;
+        scenario.write_blocks([block]).await;
+        assert!(timeout(Duration::from_millis(100), scenario.disk.flush()).await.is_err());
+        (0..2).for_each(|index| scenario.get_server(index).resume());
+        timeout(Duration::from_secs(1), scenario.write_and_flush([block + 1])).await.unwrap();
+    }
+    assert!(scenario.holder.get_metric("log_server_fallback_records") >= 2.0);
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn reports_the_write_to_a_quiesced_disk_that_waits_for_the_bucket() {
     let mut scenario = start_scenario().await;
     scenario.write_and_flush([0]).await;
