@@ -2,6 +2,7 @@
 //! the files that were in use before. See `journal/credential-files.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -31,6 +32,7 @@ pub struct Credentials {
     /// The current content of `--tls-ca`.
     roots: Arc<Mutex<Option<Arc<RootCertStore>>>>,
     allows_cleartext_tokens: bool,
+    is_reload_failing: Arc<AtomicBool>,
     /// The contents that are in use.
     token_file: Option<FileContent>,
     tls_files: TlsFiles,
@@ -44,8 +46,17 @@ impl Credentials {
         let Tls { server_config, authorities, roots, validity_error } = tls_files.load(api_url)?;
         let tls_config = server_config.map(RustlsConfig::from_config);
         let (roots, allows_cleartext_tokens) = (Arc::new(Mutex::new(roots)), settings.allow_cleartext_tokens);
-        let credentials =
-            Self { tokens, tls_config, authorities, roots, allows_cleartext_tokens, token_file, tls_files };
+        let is_reload_failing = Arc::default();
+        let credentials = Self {
+            tokens,
+            tls_config,
+            authorities,
+            roots,
+            allows_cleartext_tokens,
+            is_reload_failing,
+            token_file,
+            tls_files,
+        };
         Ok((credentials, validity_error))
     }
 
@@ -70,6 +81,7 @@ impl Credentials {
             if let Some(daemon) = daemon {
                 *daemon.credential_error.lock() = error.clone();
             }
+            self.is_reload_failing.store(error.is_some(), Relaxed);
             previous_error = error;
         }
     }
@@ -131,6 +143,10 @@ impl ServiceCredentials for Credentials {
 
     fn get_tls_config(&self) -> Option<Arc<ServerConfig>> {
         self.tls_config.as_ref().map(RustlsConfig::get_inner)
+    }
+
+    fn is_reload_failing(&self) -> bool {
+        self.is_reload_failing.load(Relaxed)
     }
 }
 

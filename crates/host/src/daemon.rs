@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use async_trait::async_trait;
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits, LogServer};
 use wakedisk_backup::{Backup, Peers};
-use wakedisk_engine::{Dependencies, Engine, HostInfo, LogId, LogServerInfo};
+use wakedisk_engine::{Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo};
 use wakedisk_store::Environment;
 
 use crate::config::{DaemonConfig, DaemonDependencies};
@@ -86,7 +85,11 @@ impl Daemon {
             peers: peers.clone(),
         };
         let engine = Engine::start(config.engine.clone(), dependencies).await;
-        let engine = engine.with_context(|| format!("cannot use {}", config.store_name))?;
+        let engine = engine.map_err(|error| match error {
+            // It names the setting, which need not be that of the store.
+            EngineError::InvalidArgument(_) => anyhow::Error::new(error),
+            _ => anyhow::Error::new(error).context(format!("cannot use {}", config.store_name)),
+        })?;
         let (config, metrics) = (Arc::new(config), Arc::new(Metrics::new()));
         let exports = Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone());
         exports.cordon.load(&engine).await;
@@ -177,8 +180,18 @@ impl Daemon {
         &self,
         operation: impl Future<Output = Result<T, E>>,
     ) -> HostResult<T> {
+        self.run_with_longer_timeout(Duration::ZERO, operation).await
+    }
+
+    /// Like [`Self::run_with_timeout`], for an operation that may have to wait for `wait_duration` besides its work.
+    pub async fn run_with_longer_timeout<T, E: Into<HostError>>(
+        &self,
+        wait_duration: Duration,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> HostResult<T> {
         let queue_time = Duration::from_millis(QUEUE_TIME.try_with(Duration::as_millis).unwrap_or(0).saturating_as());
-        let timeout = self.limit_timeout(self.config.api_timeout.saturating_sub(queue_time));
+        let timeout =
+            self.limit_timeout(self.config.api_timeout.saturating_add(wait_duration).saturating_sub(queue_time));
         let result = tokio::select! {
             biased;
             result = tokio::time::timeout(timeout, operation) => {

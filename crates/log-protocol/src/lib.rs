@@ -14,7 +14,7 @@ pub use client::{LogServerClient, LogServerConnector, ResponseHandler};
 pub use error::{LogServerError, LogServerResult};
 pub use message::{
     BatchRange, BatchSummary, FencedStream, Incarnation, OpenedStream, Request, Response, ServerIdentity, ServerStatus,
-    StreamId, StreamSummary,
+    StreamId, StreamSummary, Token,
 };
 
 /// The limit on the index and the data of one batch together.

@@ -59,6 +59,18 @@ pub enum Request {
     Delete { stream: StreamId },
     /// Answered with [`Response::Streams`].
     ListStreams { bucket_id: u128 },
+    /// Replaces the connection's token if the server accepts this one, and is answered with [`Response::Done`].
+    ReplaceToken { token: Token },
+}
+
+/// Its `Debug` output omits the secret.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Token(pub String);
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(..)")
+    }
 }
 
 impl Request {
@@ -74,6 +86,7 @@ impl Request {
             Self::Read { .. } => "read",
             Self::Delete { .. } => "delete",
             Self::ListStreams { .. } => "list_streams",
+            Self::ReplaceToken { .. } => "replace_token",
         }
     }
 

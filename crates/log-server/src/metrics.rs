@@ -34,7 +34,7 @@ impl Default for Metrics {
 
 impl Metrics {
     /// Returns the OpenMetrics text.
-    pub fn encode_text(&self, journal: &Journal) -> String {
+    pub fn encode_text(&self, journal: &Journal, is_reload_failing: bool) -> String {
         let (mut registry, status) = (Registry::with_prefix("wakedisk_log_server"), journal.get_status());
         registry.register("requests", "Requests by kind", self.requests.clone());
         registry.register("request_errors", "Failed requests by error", self.request_errors.clone());
@@ -54,6 +54,11 @@ impl Metrics {
             ("streams", "Stored streams", status.stream_count),
             ("open_streams", "Streams that accept appends", status.open_stream_count),
             ("damaged_streams", "Streams that lacked a synced batch at the start", status.damaged_stream_count),
+            (
+                "credential_reload_failing",
+                "1 if the token or TLS files have changed but are invalid",
+                is_reload_failing.into(),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

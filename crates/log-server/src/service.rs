@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use wakedisk_executor::{BusyPolling, count_polling_cores};
 use wakedisk_log_protocol::frame::{Hello, Message, PROTOCOL_VERSION, encode_frame};
-use wakedisk_log_protocol::{LogServerError, LogServerResult, Request, Response};
+use wakedisk_log_protocol::{LogServerError, LogServerResult, Request, Response, Token};
 
 use crate::channel::{Channel, ignore_would_block};
 use crate::metrics::Metrics;
@@ -42,6 +42,11 @@ pub trait ServiceCredentials: Send + Sync + 'static {
 
     /// `None` serves without TLS.
     fn get_tls_config(&self) -> Option<Arc<rustls::ServerConfig>>;
+
+    /// Whether the files have changed, but are invalid.
+    fn is_reload_failing(&self) -> bool {
+        false
+    }
 }
 
 pub struct Service {
@@ -76,7 +81,7 @@ impl Service {
     }
 
     pub fn encode_metrics(&self) -> String {
-        self.metrics.encode_text(&self.journal)
+        self.metrics.encode_text(&self.journal, self.credentials.is_reload_failing())
     }
 
     /// Serves until `stop_signal` completes or the disk fails. Then closes the connections and the journal.
@@ -136,7 +141,7 @@ impl Service {
         let channel = Channel::new(tls.transpose().map_err(io::Error::other)?.map(Into::into));
         let (commit, polling) = (GroupCommit::new(&self.journal), BusyPolling::default());
         let mut connection = Connection { service: self, socket, channel, commit, polling };
-        let token = connection.receive_hello()?;
+        let mut token = connection.receive_hello()?;
         drop(handshake_permit);
         let mut token_checked_at = Instant::now();
         loop {
@@ -148,11 +153,16 @@ impl Service {
                     return Err(io::Error::other("its token is no longer accepted"));
                 }
             }
-            let result = connection.start_requests();
+            let result = connection.start_requests(&mut token);
             // Also after an error, so that the segments return to their streams.
             connection.sync_batches(received_at);
             result.and_then(|()| connection.send_responses())?;
         }
+    }
+
+    fn check_token(&self, token: &str) -> LogServerResult<()> {
+        let describe_refusal = || LogServerError::Refused("the token is unknown, or its scope is not `host`".into());
+        self.credentials.is_host_token(token).then_some(()).ok_or_else(describe_refusal)
     }
 
     fn count_refusal(&self, cause: &'static str) {
@@ -194,9 +204,9 @@ impl<'a> Connection<'a> {
         let result = if protocol_version != PROTOCOL_VERSION {
             service.count_refusal("version");
             Err(LogServerError::Refused(format!("its protocol is {PROTOCOL_VERSION}, and not {protocol_version}")))
-        } else if !service.credentials.is_host_token(&token) {
+        } else if let Err(error) = service.check_token(&token) {
             service.count_refusal("token");
-            Err(LogServerError::Refused("the token is unknown, or its scope is not `host`".into()))
+            Err(error)
         } else {
             Ok(Response::Status(service.journal.get_status()))
         };
@@ -238,7 +248,7 @@ impl<'a> Connection<'a> {
     }
 
     /// Answers the requests that have arrived, except appends, which it only writes.
-    fn start_requests(&mut self) -> io::Result<()> {
+    fn start_requests(&mut self, connection_token: &mut String) -> io::Result<()> {
         let service = self.service;
         while let Some((request_id, request)) = self.channel.take_frame::<Request>()? {
             service.metrics.requests.get_or_create(&[("kind", request.get_kind())]).inc();
@@ -248,7 +258,12 @@ impl<'a> Connection<'a> {
                 _ => None,
             };
             let memory_permit = response_size.map(|size| service.response_memory.acquire_permit(size));
-            let result = self.commit.start_request(request_id, request);
+            let result = match request {
+                Request::ReplaceToken { token: Token(token) } => {
+                    Some(service.check_token(&token).map(|()| *connection_token = token).map(|()| Response::Done))
+                }
+                request => self.commit.start_request(request_id, request),
+            };
             result.into_iter().for_each(|result| self.queue_response(request_id, result));
             if memory_permit.is_some() {
                 self.send_responses()?;

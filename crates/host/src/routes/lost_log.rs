@@ -1,11 +1,13 @@
 //! `/v1/disks/{name}/accept-checkpoint` and `/v1/hosts/{host}/abandon-log`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{AbandonmentReport, AcceptCheckpointRequest, ApiError, CheckpointReport, FlushLoss};
+use wakedisk_engine::SERVER_LEASE_DURATION;
 
 use super::Routes;
 use super::disks::describe_disk;
@@ -13,6 +15,9 @@ use super::extract::{JsonBody, NamePath, PathSegments};
 use crate::daemon::Daemon;
 use crate::error::HostResult;
 use crate::tokens::Principal;
+
+/// An abandonment waits out the lease of the log, which with log servers exceeds the default API timeout.
+const MAX_LEASE_WAIT: Duration = SERVER_LEASE_DURATION.saturating_add(Duration::from_secs(7));
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(accept_checkpoint)).routes(routes!(abandon_log))
@@ -31,7 +36,9 @@ async fn accept_checkpoint(
     Extension(principal): Extension<Principal>,
     JsonBody(AcceptCheckpointRequest { discard_flushes }): JsonBody<AcceptCheckpointRequest>,
 ) -> HostResult<Json<CheckpointReport>> {
-    let (info, loss) = daemon.run_with_timeout(daemon.engine.accept_checkpoint(&name, discard_flushes)).await?;
+    let lease_wait = if discard_flushes { MAX_LEASE_WAIT } else { Duration::ZERO };
+    let (info, loss) =
+        daemon.run_with_longer_timeout(lease_wait, daemon.engine.accept_checkpoint(&name, discard_flushes)).await?;
     let describe_loss = |wakedisk_engine::FlushLoss { cause, known_flush_count, other_disks }| FlushLoss {
         cause,
         known_flush_count,
@@ -54,6 +61,6 @@ async fn abandon_log(
     State(daemon): State<Arc<Daemon>>,
     PathSegments(host_name): PathSegments<String>,
 ) -> HostResult<Json<AbandonmentReport>> {
-    let names = daemon.run_with_timeout(daemon.engine.abandon_logs(&host_name)).await?;
+    let names = daemon.run_with_longer_timeout(MAX_LEASE_WAIT, daemon.engine.abandon_logs(&host_name)).await?;
     Ok(Json(AbandonmentReport { held_disks: names.iter().map(ToString::to_string).collect() }))
 }

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 use wakedisk_log_protocol::frame::encode_frame;
 use wakedisk_log_protocol::{
-    LogServerError, LogServerResult, MAX_BATCH_SIZE, MAX_SMALL_BATCH_SIZE, Request, Response, ResponseHandler,
+    LogServerError, LogServerResult, MAX_BATCH_SIZE, MAX_SMALL_BATCH_SIZE, Request, Response, ResponseHandler, Token,
 };
 
 use super::endpoint::{Endpoint, NonBlocking, convert_error};
@@ -51,6 +51,8 @@ struct State {
     unanswered_size: usize,
     /// The sum of the ticks since the last progress.
     stalled_time: Duration,
+    /// The last one that was sent, unless the server has refused it.
+    token: String,
 }
 
 impl State {
@@ -126,7 +128,8 @@ impl Connection {
     }
 
     async fn run_task(self: Arc<Self>) {
-        let error = match tokio::time::timeout(PROGRESS_TIMEOUT, self.endpoint.connect()).await {
+        let token = self.endpoint.get_token();
+        let error = match tokio::time::timeout(PROGRESS_TIMEOUT, self.endpoint.connect(&token)).await {
             Err(_) => LogServerError::Unavailable(format!("no connection within {PROGRESS_TIMEOUT:?}")),
             Ok(Err(error)) => error,
             Ok(Ok((socket, mut channel))) => {
@@ -134,7 +137,7 @@ impl Connection {
                 {
                     let mut state = self.state.lock();
                     channel.output.append(&mut state.early_output);
-                    state.established = Some((socket.clone(), channel));
+                    (state.established, state.token) = (Some((socket.clone(), channel)), token);
                 }
                 tokio::select! {
                     biased;
@@ -187,12 +190,27 @@ impl Connection {
         }
     }
 
+    /// Sends the host's token if it has changed, since the server closes the connection once the previous one is removed.
+    fn renew_token(self: &Arc<Self>) {
+        let token = self.endpoint.get_token();
+        if std::mem::replace(&mut self.state.lock().token, token.clone()) != token {
+            let this = self.clone();
+            let retry_on_failure = move |answer: LogServerResult<Response>| {
+                answer.inspect_err(|_| this.state.lock().token.clear()).ok();
+            };
+            if self.send_request(Request::ReplaceToken { token: Token(token) }, Box::new(retry_on_failure)).is_err() {
+                self.state.lock().token.clear();
+            }
+        }
+    }
+
     /// Returns `None` after it has closed an idle connection, which fails no request.
-    async fn wait_for_timeout(&self) -> Option<LogServerError> {
+    async fn wait_for_timeout(self: &Arc<Self>) -> Option<LogServerError> {
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            self.renew_token();
             let mut state = self.state.lock();
             state.stalled_time += TICK_INTERVAL;
             if state.unanswered.is_empty() && state.stalled_time > IDLE_TIMEOUT / 2 {

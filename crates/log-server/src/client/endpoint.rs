@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice, Read, Write};
 use std::sync::Arc;
 
+use rustls::CertificateError;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -46,8 +47,12 @@ impl Endpoint {
         self.has_tls || address.to_canonical().is_loopback() || self.credentials.allows_cleartext_tokens()
     }
 
-    /// Returns once the server has accepted the `Hello`.
-    pub async fn connect(&self) -> LogServerResult<(TcpStream, Channel)> {
+    pub fn get_token(&self) -> String {
+        self.credentials.get_token()
+    }
+
+    /// Returns once the server has accepted a `Hello` with `token`.
+    pub async fn connect(&self, token: &str) -> LogServerResult<(TcpStream, Channel)> {
         let host = self.host.to_str();
         let addresses = tokio::net::lookup_host((&*host, self.port)).await.map_err(convert_error)?;
         let addresses = Vec::from_iter(addresses.filter(|address| self.is_allowed(address.ip())));
@@ -57,11 +62,23 @@ impl Endpoint {
         let socket = TcpStream::connect(&addresses[..]).await.map_err(convert_error)?;
         let tls = self.has_tls.then(|| self.start_tls()).transpose();
         let mut channel = Channel::new(tls.map_err(|error| LogServerError::Unavailable(error.to_string()))?);
-        self.exchange_hello(&socket, &mut channel).await.map_err(|error| {
-            let scheme = if self.has_tls { "tls:// needs a server with" } else { "tcp:// needs a server without" };
-            LogServerError::Unavailable(format!("the handshake failed ({scheme} --tls-cert): {error}"))
-        })??;
+        self.exchange_hello(&socket, &mut channel, token)
+            .await
+            .map_err(|error| self.describe_handshake_error(&error))??;
         Ok((socket, channel))
+    }
+
+    fn describe_handshake_error(&self, error: &io::Error) -> LogServerError {
+        use CertificateError::{BadSignature, UnknownIssuer};
+        let hint = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
+                "no authority in --tls-ca has signed the server's --tls-cert"
+            }
+            Some(rustls::Error::InvalidCertificate(_)) => "the server's --tls-cert is not valid",
+            _ if self.has_tls => "tls:// needs a server with --tls-cert",
+            _ => "tcp:// needs a server without --tls-cert",
+        };
+        LogServerError::Unavailable(format!("the handshake failed ({hint}): {error}"))
     }
 
     fn start_tls(&self) -> anyhow::Result<rustls::Connection> {
@@ -72,9 +89,14 @@ impl Endpoint {
         Ok(rustls::ClientConnection::new(config.into(), self.host.clone())?.into())
     }
 
-    async fn exchange_hello(&self, socket: &TcpStream, channel: &mut Channel) -> io::Result<LogServerResult<Response>> {
+    async fn exchange_hello(
+        &self,
+        socket: &TcpStream,
+        channel: &mut Channel,
+        token: &str,
+    ) -> io::Result<LogServerResult<Response>> {
         socket.set_nodelay(true)?;
-        let hello = Hello { protocol_version: PROTOCOL_VERSION, token: self.credentials.get_token() };
+        let hello = Hello { protocol_version: PROTOCOL_VERSION, token: token.to_owned() };
         encode_frame(0, hello, &mut channel.output);
         loop {
             while ignore_would_block(channel.write_to(&mut NonBlocking(socket)))?.is_none() {

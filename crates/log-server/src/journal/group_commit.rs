@@ -63,6 +63,7 @@ impl<'a> GroupCommit<'a> {
             Request::Read { stream, ranges } => journal.read_ranges(stream, &ranges),
             Request::Delete { stream } => journal.delete_stream(stream),
             Request::ListStreams { bucket_id } => Ok(journal.list_streams(bucket_id)),
+            Request::ReplaceToken { .. } => Err(LogServerError::InvalidRequest("only a connection has a token".into())),
         })
     }
 

@@ -146,7 +146,7 @@ async fn mismatched_credentials_fail_with_their_cause() {
         (&CLEARTEXT, &Credentials { token: "wrong", tls: None }, "the token is unknown"),
         (&tls, &CLEARTEXT, "tcp:// needs a server without --tls-cert"),
         (&CLEARTEXT, &tls, "tls:// needs a server with --tls-cert"),
-        (&tls, &other_name, "invalid peer certificate"),
+        (&tls, &other_name, "no authority in --tls-ca has signed the server's --tls-cert): invalid peer certificate"),
         (&other_name, &other_name, "not valid for name"),
     ] {
         let server = Server::start(MemoryStorage::new(POOL_SIZE), server_credentials).await;

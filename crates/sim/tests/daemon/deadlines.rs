@@ -13,9 +13,11 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tower::ServiceExt;
 use wakedisk_api::{
-    Client, ClientOptions, DEADLINE_HEADER, ErrorKind, HostState, HostTime, Limits, Transport, TransportError,
-    WakeRequest,
+    AcceptCheckpointRequest, Client, ClientOptions, DEADLINE_HEADER, ErrorKind, HostState, HostTime, Limits, Transport,
+    TransportError, WakeRequest,
 };
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{SERVER_LEASE_DURATION, WakeMode};
 use wakedisk_host::{AcceptedTokens, TokenTable, build_router};
 use wakedisk_test_support::Fault;
 
@@ -152,4 +154,25 @@ async fn forwarded_request_follows_a_disk_that_has_moved() {
     });
     let (moved, resized) = futures::join!(move_disk, forwarder.client.resize_disk("disk", 2 * DISK_SIZE));
     assert_eq!(resized.unwrap().host, Some(moved.unwrap().host));
+}
+
+#[tokio::test(start_paused = true)]
+async fn discard_waits_out_a_lease_that_exceeds_the_api_timeout() {
+    let cluster = Cluster::default();
+    let holder = cluster.start_host(|config, _| config.lease_duration = SERVER_LEASE_DURATION).await;
+    let peer = cluster.start_host(|_, _| {}).await;
+    let engine = &holder.daemon.engine;
+    engine.create_disk(&"disk".parse().unwrap(), DISK_SIZE).await.unwrap();
+    let disk = engine.wake_disk(&"disk".parse().unwrap(), WakeMode::Normal).await.unwrap();
+    disk.write(0, vec![1; 4096].into()).await.unwrap();
+    disk.flush().await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    holder.process.crash();
+    let slot_keys = cluster.store.list_keys("logs/").into_iter().filter(|key| !key.ends_with("descriptor"));
+    slot_keys.for_each(|key| cluster.store.set_object(&key, Some("damaged".into())));
+    sleep(Duration::from_secs(5)).await;
+    let (request, start_time) = (AcceptCheckpointRequest { discard_flushes: true }, tokio::time::Instant::now());
+    let report = peer.client.accept_checkpoint("disk", request).await.unwrap();
+    assert!(report.loss.is_some_and(|loss| loss.is_discarded));
+    assert!(start_time.elapsed() > Duration::from_secs(60), "the discard has not waited for the lease");
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use wakedisk_log_protocol::{Batch, LogServerClient, LogServerError, Request, StreamId};
 use wakedisk_log_server::client::{ClientCredentials, create_connector};
 
@@ -15,11 +16,12 @@ use crate::fixture::*;
 
 const STREAM: StreamId = StreamId { bucket_id: 1, log_id: 2, group_number: 3 };
 
-struct Token(&'static str);
+#[derive(Clone)]
+struct Token(Arc<Mutex<&'static str>>);
 
 impl ClientCredentials for Token {
     fn get_token(&self) -> String {
-        self.0.to_owned()
+        self.0.lock().to_owned()
     }
 
     fn get_authorities(&self) -> Option<Arc<tokio_rustls::rustls::RootCertStore>> {
@@ -32,7 +34,18 @@ impl ClientCredentials for Token {
 }
 
 fn connect(url: &str, token: &'static str) -> Arc<dyn LogServerClient> {
-    create_connector(tokio::spawn, Token(token))(url).unwrap()
+    connect_with_token(url, Token(Arc::new(token.into())))
+}
+
+fn connect_with_token(url: &str, token: Token) -> Arc<dyn LogServerClient> {
+    create_connector(tokio::spawn, token)(url).unwrap()
+}
+
+async fn get_metrics(log_path: &Path, token: &str) -> reqwest::Response {
+    let log = fs::read_to_string(log_path).unwrap();
+    let address = log.split("address=").nth(1).unwrap().split_whitespace().next().unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client.get(format!("http://{address}/metrics")).bearer_auth(token).send().await.unwrap()
 }
 
 fn build_command(directory: &Path) -> Command {
@@ -87,14 +100,47 @@ async fn only_current_tokens_of_the_right_scope_are_accepted() {
     assert_eq!(connect(&url, "new-secret").get_status().await.unwrap().open_stream_count, 1);
 
     let log = fs::read_to_string(&log_path).unwrap();
-    let metrics_address = log.split("address=").nth(1).unwrap().split_whitespace().next().unwrap();
-    let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let get_metrics = |token| http_client.get(format!("http://{metrics_address}/metrics")).bearer_auth(token).send();
-    assert_eq!(get_metrics("old-secret").await.unwrap().status(), 401);
-    assert_eq!(get_metrics("disk-secret").await.unwrap().status(), 403);
-    let metrics = get_metrics("metrics-secret").await.unwrap().text().await.unwrap();
+    let get_metrics = |token| get_metrics(&log_path, token);
+    assert_eq!(get_metrics("old-secret").await.status(), 401);
+    assert_eq!(get_metrics("disk-secret").await.status(), 403);
+    let metrics = get_metrics("metrics-secret").await.text().await.unwrap();
     assert!(metrics.contains("wakedisk_log_server_open_streams 1\n"), "{metrics}");
     assert!(!log.contains("-secret"), "{log}");
+}
+
+#[tokio::test]
+async fn rotation_of_the_token_fails_no_request_and_a_failed_reload_is_a_metric() {
+    let directory = tempfile::tempdir().unwrap();
+    let [token_path, log_path] = ["tokens", "server.log"].map(|name| directory.path().join(name));
+    let write_tokens = |tokens: &[&str]| {
+        let tokens = Vec::from_iter(tokens.iter().map(|token| (*token, "host")));
+        fs::write(&token_path, format_token_file(&tokens)).unwrap();
+    };
+    write_tokens(&["old-secret"]);
+    let mut command = build_command(directory.path());
+    command.args(["--token-file", "tokens", "--metrics-listen", "127.0.0.1:0"]);
+    let (_process, url) = start_host(command, &log_path).await;
+    let token = Token(Arc::new("old-secret".into()));
+    let (client, unchanged_client) = (connect_with_token(&url, token.clone()), connect(&url, "old-secret"));
+    let wait_for_metric = async |token, line: &str| {
+        let has_line = async || {
+            client.get_status().await.unwrap();
+            unchanged_client.get_status().await.ok();
+            get_metrics(&log_path, token).await.text().await.unwrap().contains(line)
+        };
+        wait_until(line, has_line).await;
+    };
+    wait_for_metric("old-secret", "credential_reload_failing 0").await;
+    // A host that has the new token before the server does keeps its connection too.
+    *token.0.lock() = "new-secret";
+    wait_for_metric("old-secret", "error=\"refused\"").await;
+    write_tokens(&["new-secret", "old-secret"]);
+    wait_for_metric("new-secret", "credential_reload_failing 0").await;
+    write_tokens(&[]);
+    wait_for_metric("new-secret", "credential_reload_failing 1").await;
+    write_tokens(&["new-secret"]);
+    wait_for_metric("new-secret", "cause=\"token\"").await;
+    wait_for_metric("new-secret", "credential_reload_failing 0").await;
 }
 
 #[test]
