@@ -61,8 +61,15 @@ impl EarlyReads {
         }
     }
 
-    pub async fn poll_forever(&self) -> Infallible {
-        drop(futures::join!(join_all(self.listings.clone()), self.table.clone(), self.peers.clone()));
+    /// Every host with a forced wake races for the claim. A log with servers has next to nothing in its lanes, so only the
+    /// winner lists them.
+    pub async fn poll_forever(&self, descriptor: &LogDescriptor) -> Infallible {
+        let prepare_lanes = async {
+            if descriptor.server_groups.is_empty() {
+                futures::join!(join_all(self.listings.clone()), self.peers.clone());
+            }
+        };
+        drop(futures::join!(prepare_lanes, self.table.clone()));
         std::future::pending().await
     }
 }

@@ -152,7 +152,7 @@ impl Machine<'_> {
         let write = tokio::select! {
             biased;
             write = self.swap_claim(&stored, self.describe_claim()) => write?,
-            never = early_reads.poll_forever() => match never {},
+            never = early_reads.poll_forever(&stored.descriptor) => match never {},
         };
         let written = match write {
             DescriptorWrite::Written(written) => written,

@@ -1,10 +1,12 @@
 //! How a takeover and `fsck` read records while log servers fail.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::WakeMode;
 use wakedisk_log_protocol::{LogServerError, Request};
@@ -104,7 +106,7 @@ async fn crash_busy_holder(scenario: &Scenario, flush_count: u64) -> Vec<(String
             _ => {}
         }
         sleep_seconds(10 * u64::from(phase == 2)).await;
-        let flush_disk = async |(disk, _, image): &mut (std::sync::Arc<wakedisk_engine::Disk>, String, Image)| {
+        let flush_disk = async |(disk, _, image): &mut (Arc<wakedisk_engine::Disk>, String, Image)| {
             for index in 0..if phase == 0 { flush_count } else { 20 } {
                 image.write_blocks(disk, [index % 50, index * 7 % 50]).await;
                 disk.flush().await.unwrap();
@@ -193,6 +195,30 @@ async fn follower_gets_the_released_head_and_its_runs_from_the_recoverer() {
     assert!(try_read(&disk).await, "the first read waits for a GET");
     follower.connection.clear_interceptor();
     scenario.image.assert_equal(&disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_that_loses_the_claim_lists_no_lane() {
+    let (scenario, claim) = (start_scenario().await, Gate::default());
+    let (follower, list_count) = (scenario.start_host().await, Arc::new(AtomicUsize::new(0)));
+    scenario.holder.process.crash();
+    let counter = list_count.clone();
+    let count_lists = Box::new(move |request: &wakedisk_test_support::Request<'_>| {
+        counter.fetch_add((request.method == Method::List && request.key.starts_with("logs/")).into(), Relaxed);
+        None
+    });
+    let (descriptor_key, gate) = (scenario.descriptor_key.clone(), claim.clone());
+    let hold_claim = Box::new(move |request: &wakedisk_test_support::Request<'_>| {
+        (request.method == Method::Put && request.key == descriptor_key).then(|| gate.hold_request())
+    });
+    set_script(&follower, [count_lists, hold_claim]);
+    let wake = start_forced_wake(&follower, "disk");
+    claim.wait_until_reached().await;
+    scenario.recover_log().await;
+    sleep(Duration::from_millis(100)).await;
+    claim.open();
+    wake.await;
+    assert_eq!(list_count.load(Relaxed), 0);
 }
 
 #[tokio::test(start_paused = true)]
