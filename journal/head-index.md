@@ -87,3 +87,5 @@ the disk is held, and has no entry. The model's rule `IndexEachLog` is that case
 
 Each process leaves 33 objects under `logs/`. `hosts` and the watchers list only the markers of open logs, but each host's daily sweep listed all of `logs/`. It now lists 32 pages from a random log, so 125 hosts sample 125,000 logs a day.
 `wakedisk gc` still lists all. So does the sweep of a log store, whose listings cannot start at a key.
+
+Two of these decisions were later replaced: [`list-names` consults the heads](late-index-entries.md), and [labels have an index](label-index.md).

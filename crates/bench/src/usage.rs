@@ -9,14 +9,14 @@ use wakedisk_dev_store::{CounterRow, Counters, RequestKind, STATUS_NO_RESPONSE, 
 use crate::report::Report;
 
 /// S3 Standard list prices in us-east-1. LIST costs as much as PUT, HEAD as much as GET, and DELETE is free.
-const DOLLARS_PER_PUT: f64 = 0.005 / 1000.0;
-const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+pub(crate) const DOLLARS_PER_PUT: f64 = 0.005 / 1000.0;
+pub(crate) const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
 /// S3 Express One Zone list prices, which also charge for bytes.
 const DOLLARS_PER_ZONAL_PUT: f64 = 0.00113 / 1000.0;
 const DOLLARS_PER_ZONAL_GET: f64 = 0.00003 / 1000.0;
 const DOLLARS_PER_ZONAL_UPLOADED_MIB: f64 = 0.0032 / 1024.0;
 const DOLLARS_PER_ZONAL_DOWNLOADED_MIB: f64 = 0.0006 / 1024.0;
-const SECONDS_PER_MONTH: f64 = 730.0 * 3600.0;
+pub(crate) const SECONDS_PER_MONTH: f64 = 730.0 * 3600.0;
 pub(crate) const BYTES_PER_MIB: f64 = 1024.0 * 1024.0;
 
 /// Cumulative counters at one moment.

@@ -127,7 +127,7 @@ impl Engine {
             store.clone(),
             gate.clone(),
             IndexWriter::new(store.clone(), gate.clone(), hedges.clone(), environment.clone()),
-            GcQueue::new(&config.gc, store.clone(), environment.clone()),
+            GcQueue::new(&config.gc, store.clone(), hedges.clone(), environment.clone()),
             hedges.clone(),
             environment.clone(),
             config.index.page_snapshot_count,
@@ -419,7 +419,9 @@ impl Engine {
     /// Examines every disk now, within the rate limit, and keeps `report` up to date. Disks that are awake lose their
     /// unreferenced packs; the rest of their collection is their holder's.
     pub async fn collect_garbage(&self, options: GcOptions, report: &Mutex<GcReport>) {
-        self.collector.collect_garbage(options, self.disks.get_all(), report).await;
+        self.collector
+            .collect_garbage(options, self.disks.get_all(), Box::pin(self.fsck.find_leftovers()), report)
+            .await;
     }
 
     /// Checks the disks and their holders' logs, and keeps `report` up to date. Damage is reported there.

@@ -1,5 +1,6 @@
 //! GC's queue of work, its clock and the progress of its audit. Times are milliseconds on that clock.
 
+use crate::keys::LabelEntry;
 use crate::{DiskKey, LogId, PinId};
 
 pub const GC_CLOCK_KEY: &str = "gc/clock";
@@ -36,6 +37,8 @@ pub struct GcEntry {
     pub expires_at: Option<u64>,
     /// If set, the entry stands for the heads that still name this log, which its recovery had no reason to swap.
     pub recovered_log: Option<LogId>,
+    /// Entries of one head, to be removed if no version of it can need them.
+    pub label_entries: Vec<LabelEntry>,
     pub timers: Vec<GcTimer>,
     /// The examinations in a row that have failed or were preempted.
     pub failure_count: u32,

@@ -3,14 +3,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::schema::{HeadMessage, HeadPaddingMessage, Wire};
 use crate::section::{append_section, decode_section};
 use crate::{
-    AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, KeyId, LogId, ManifestRef, PackPosition,
-    PagedSnapshots, PinId, SnapshotId, SnapshotName, TenantName, decode_object, encode_finalized_object, encode_object,
+    AttachmentId, Codec, DiskId, DiskKey, FINALIZED_VERSION, FormatError, Invariants, KeyId, LogId, ManifestRef,
+    PackPosition, PagedSnapshots, PinId, SnapshotId, SnapshotName, TenantName, decode_object, encode_object,
     is_finalized_object,
 };
+
+/// A prime, so that no corrupted digit of a listed size yields a multiple. Every final tombstone of an earlier version is
+/// smaller than twice this, and no live head is as small as this.
+const LIVE_SIZE_DIVISOR: u64 = 61;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DiskState {
@@ -241,6 +247,8 @@ pub struct Head {
     /// The key that an undelete is moving this head to, or has moved it to.
     pub destination: Option<DiskKey>,
     pub labels: Labels,
+    /// The `swap_count` of the version that last changed `labels`, or 0 if release 0.4.0 has written the head since.
+    pub label_version: u64,
     pub last_holder: Option<LastHolder>,
     /// The name that the snapshot in `parent` had; only displayed.
     pub parent_snapshot_name: Option<SnapshotName>,
@@ -289,6 +297,7 @@ impl Head {
             retention_millis: 0,
             destination: None,
             labels: Labels::new(),
+            label_version: 0,
             last_holder: None,
             is_quiesced: false,
             parent_snapshot_name: None,
@@ -372,15 +381,40 @@ impl Head {
     /// larger.
     pub const FINAL_TOMBSTONE_SIZE: u64 = 43;
 
+    /// Returns whether a head of version 5 with `object_size` bytes is live, so that a listing shows it.
+    pub fn is_live_size(object_size: u64) -> bool {
+        object_size.is_multiple_of(LIVE_SIZE_DIVISOR) && object_size > 0
+    }
+
     /// Like [`Self::encode`], but with version 5.
     pub fn encode_finalized(&self, key: &str) -> Bytes {
         if !self.is_final_tombstone() {
-            return encode_finalized_object(key, self);
+            return self.encode_padded(key);
         }
         let (id, mut output) = (u128::from(self.id).to_be_bytes(), Vec::new());
         let payload = [&id[..], &self.swap_count.to_le_bytes(), &[self.was_never_live.into()]].concat();
         append_section(&mut output, key.as_bytes(), FINALIZED_VERSION, Codec::None, &payload);
         output.into()
+    }
+
+    /// Pads the message until [`Self::is_live_size`] is right about it. Compression makes that take a few attempts.
+    fn encode_padded(&self, key: &str) -> Bytes {
+        self.assert_invariants();
+        let (message, is_live) = (Wire::<HeadMessage>::to_wire(self).encode_to_vec(), self.state == DiskState::Live);
+        let mut padding = HeadPaddingMessage::default();
+        loop {
+            let (payload, mut output) = ([&message[..], &padding.encode_to_vec()].concat(), Vec::new());
+            append_section(&mut output, key.as_bytes(), FINALIZED_VERSION, Codec::Lz4, &payload);
+            let size = output.len() as u64;
+            if Self::is_live_size(size) == is_live {
+                return output.into();
+            }
+            let missing_length = if is_live { size.next_multiple_of(LIVE_SIZE_DIVISOR) - size } else { 1 };
+            let start = padding.padding.len() as u64;
+            let end = start + if start == 0 { 1 } else { missing_length };
+            // These bytes do not compress.
+            padding.padding.extend((start..end).map(|index| (index * index * 0x9e37_79b9).to_le_bytes()[3]));
+        }
     }
 
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, FormatError> {

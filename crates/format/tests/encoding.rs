@@ -95,6 +95,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
         successor: None,
         restore_nonce: 12,
         labels: [("key".to_owned(), "clé".to_owned()), ("empty".to_owned(), String::new())].into(),
+        label_version: 1,
         is_quiesced: true,
         has_never_had_snapshot: true,
         fork_depth: 19,
@@ -323,4 +324,22 @@ fn encrypts_a_frame_as_specified() {
     let other_key = SecretKey::new(&[2; KEY_SIZE]);
     assert_eq!(decode_frame(first, entry, Some(&other_key)), Err(FormatError::MissingKey(key.id())));
     assert_eq!(format!("{key:?}"), format!("SecretKey({})", key.id()));
+}
+
+#[test]
+fn size_of_a_finalized_head_shows_whether_it_is_live() {
+    for (length, state) in
+        (0..400).flat_map(|length| [DiskState::Live, DiskState::Creating].map(|state| (length, state)))
+    {
+        let labels = (0..length).map(|index: u32| (format!("key-{}", index.wrapping_mul(0x9e37_79b9)), String::new()));
+        let head = Head { state, labels: labels.collect(), ..Head::new(1.into(), 4096) };
+        let bytes = head.encode_finalized(KEY);
+        assert_eq!(Head::is_live_size(bytes.len() as u64), state == DiskState::Live, "length={length}");
+        assert_eq!(Head::decode(KEY, &bytes), Ok(head));
+    }
+    assert!(!Head::is_live_size(Head::FINAL_TOMBSTONE_SIZE));
+    for swap_count in (0..64).map(|shift| 1 << shift) {
+        let head = Head { swap_count, nonce: u64::MAX, was_never_live: true, ..Head::new_final_tombstone(1.into()) };
+        assert!((62..122).contains(&head.encode(KEY).len()), "swap_count={swap_count}");
+    }
 }

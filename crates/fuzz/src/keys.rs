@@ -18,6 +18,9 @@ pub fn check_key(input: &[u8]) -> AcceptedKinds {
                 if key.ends_with(".exists") { parsed.format_marker_key() } else { parsed.format_record_key() }
             }),
         ),
+        ("live", IndexKind::Live.parse_entry_key(key).map(|parsed| IndexKind::Live.format_entry_key(&parsed))),
+        ("holder", HolderEntry::parse_key(key).as_ref().map(HolderEntry::format_key)),
+        ("label", LabelEntry::parse_key(key).as_ref().map(LabelEntry::format_key)),
         ("gc batch", GcBatchKey::parse(key).as_ref().map(GcBatchKey::format)),
         ("log marker", parse_log_marker_key(key).map(format_log_marker_key)),
     ];

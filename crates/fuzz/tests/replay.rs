@@ -72,7 +72,7 @@ fn replays_log_server_inputs() {
 
 #[test]
 fn replays_keys() {
-    replay_corpus("keys", ["head", "pack", "pin", "gc batch", "log marker", "slot"]);
+    replay_corpus("keys", ["head", "pack", "pin", "live", "holder", "label", "gc batch", "log marker", "slot"]);
 }
 
 #[test]

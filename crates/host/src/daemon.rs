@@ -23,6 +23,8 @@ use crate::transfers::Transfers;
 
 /// The most gc and fsck requests that run at once.
 pub const MAX_MAINTENANCE_JOB_COUNT: usize = 4;
+/// The most list-names requests that run at once. They share the reads of `Class::Scan`, so this only bounds their memory.
+pub const MAX_NAME_SCAN_COUNT: usize = 16;
 /// A query that has taken this long fails if the most recent store request failed.
 const QUERY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The jobs of a backup share one listing of hosts of this age at most.
@@ -51,6 +53,7 @@ pub struct Daemon {
     pub transfers: Arc<Transfers>,
     pub backup: Option<Arc<Backup>>,
     pub maintenance_permits: Arc<Semaphore>,
+    pub name_scan_permits: Arc<Semaphore>,
     /// Why the token file or the TLS files are not in use.
     pub credential_error: Mutex<Option<String>>,
     /// The same for the master keys.
@@ -109,6 +112,7 @@ impl Daemon {
             metrics,
             transfers: Arc::default(),
             maintenance_permits: Arc::new(Semaphore::new(MAX_MAINTENANCE_JOB_COUNT)),
+            name_scan_permits: Arc::new(Semaphore::new(MAX_NAME_SCAN_COUNT)),
             credential_error: Mutex::default(),
             master_key_error: Mutex::default(),
         });

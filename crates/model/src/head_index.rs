@@ -10,6 +10,7 @@ use stateright::{Model, Property};
 pub const NO_DISK_IS_HIDDEN: &str = "a finalized bucket has the entry of each unfinished head";
 pub const ENTRY_HAS_HEAD: &str = "each entry has a head, through which GC removes it";
 pub const SCAN_IS_COMPLETE: &str = "a scan of both indexes finds a head that stays unfinished";
+pub const NAME_IS_NOT_DELETED: &str = "a listing of names omits a head that was deleted before it began";
 
 /// A protocol rule that [`HeadIndexModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +29,8 @@ pub enum Rule {
     MigrateBeforeUse,
     /// A scan lists `live/` before `deleted/`.
     ListLiveBeforeDeleted,
+    /// A listing of names takes each entry in `live/` only if its head is live. Otherwise it relies on `deleted/`.
+    ConfirmEntryByHead,
 }
 
 /// The bounds of one scenario.
@@ -234,6 +237,16 @@ impl Model for HeadIndexModel {
             }),
             Property::<Self>::always(SCAN_IS_COMPLETE, |_, state| {
                 state.scan != [false, false] || state.keys[0].head == HeadState::Finished
+            }),
+            Property::<Self>::always(NAME_IS_NOT_DELETED, |model, state| {
+                let is_listed = |key: &KeyState| {
+                    key.entries.contains(&Index::Live)
+                        && match model.has_rule(Rule::ConfirmEntryByHead) {
+                            true => key.head == HeadState::Live,
+                            false => key.head == HeadState::Live || !key.entries.contains(&Index::Deleted),
+                        }
+                };
+                !state.is_finalized || state.keys.iter().all(|key| key.head <= HeadState::Live || !is_listed(key))
             }),
             Property::<Self>::sometimes("both entries of a disk are removed", |_, state| {
                 state.is_finalized && state.keys[0].written.len() == 2 && state.keys[0].entries.is_empty()

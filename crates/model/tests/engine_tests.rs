@@ -346,6 +346,7 @@ fn maps_each_rule_of_head_index_to_an_engine_test() {
         RemoveOnlyAfterDelete: "rules::head_index::keeps_the_entry_of_a_reservation_until_its_late_commit",
         RemoveOnlyAfterFinalTombstone: "rules::head_index::keeps_the_entry_of_a_delete_until_its_late_swap",
         MigrateBeforeUse: "rules::head_index::finalization_indexes_the_heads_of_a_release_that_wrote_no_entries",
+        ConfirmEntryByHead: "rules::head_index::names_omit_a_deleted_head_whose_entry_a_late_put_has_created_again",
         ListLiveBeforeDeleted: "rules::head_index::fsck_finds_a_disk_that_is_created_and_deleted_meanwhile_without_reading_tombstones",
     }
 }
@@ -368,5 +369,37 @@ fn maps_each_rule_of_key_store_to_an_engine_test() {
         PublishKeyBeforeUse: "tenants::commands::host_with_a_fresh_copy_of_the_record_can_export_all_data_after_a_rotation",
         CreateOnlyWithoutMarker: "tenants::commands::lost_record_is_neither_created_again_nor_skipped_by_a_rewrap",
         RewrapAfterWrite: "tenants::commands::creation_that_a_rewrap_overtakes_ends_with_the_new_master_key",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_label_index_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        label_index;
+        IndexBeforeLabel: "rules::label_index::sets_no_label_before_its_entry",
+        VersionLabelEntries: "rules::label_index::late_removal_does_not_hide_a_label_that_is_set_again",
+        RemoveOnlyPassedVersion: "rules::label_index::keeps_the_entry_of_a_label_until_its_late_swap",
+        KeepUnversionedEntries: "rules::label_index::finalization_indexes_a_label_that_an_earlier_release_has_set_again",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_quiescence_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        quiescence;
+        QuiesceOnlyWithAllWrites: "rules::quiescence::sets_the_flag_only_without_unflushed_writes",
+        DelayWritesBeforeFlag: "rules::quiescence::completes_no_write_during_either_swap",
+        ClearFlagBeforeWrites: "rules::quiescence::completes_no_write_during_either_swap",
+        ClearFlagWithAttachment: "rules::quiescence::wake_after_a_takeover_clears_the_flag",
+    }
+}
+
+#[test]
+fn maps_each_rule_of_inherited_snapshots_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        inherited_snapshots;
+        PinEachInheritedSnapshot: "inherited_snapshots::inherited_snapshots_outlast_the_parent_and_end_with_the_fork",
+        ConfirmAfterAllPins: "inherited_snapshots::fails_if_an_inherited_snapshot_is_replaced_before_its_pin",
+        ConfirmEachPinnedId: "inherited_snapshots::fails_if_an_inherited_snapshot_is_replaced_before_its_pin",
     }
 }

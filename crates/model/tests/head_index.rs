@@ -2,7 +2,9 @@
 
 use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
-use wakedisk_model::head_index::{ENTRY_HAS_HEAD, HeadIndexModel, NO_DISK_IS_HIDDEN, Rule, SCAN_IS_COMPLETE};
+use wakedisk_model::head_index::{
+    ENTRY_HAS_HEAD, HeadIndexModel, NAME_IS_NOT_DELETED, NO_DISK_IS_HIDDEN, Rule, SCAN_IS_COMPLETE,
+};
 
 const NEW_BUCKET: HeadIndexModel = HeadIndexModel { removed_rule: None, is_migrated: false };
 const MIGRATION: HeadIndexModel = HeadIndexModel { is_migrated: true, ..NEW_BUCKET };
@@ -26,4 +28,5 @@ define_rule_tests! {
     requires_remove_only_after_final_tombstone: RemoveOnlyAfterFinalTombstone, NEW_BUCKET, NO_DISK_IS_HIDDEN;
     requires_migrate_before_use: MigrateBeforeUse, MIGRATION, NO_DISK_IS_HIDDEN;
     requires_list_live_before_deleted: ListLiveBeforeDeleted, NEW_BUCKET, SCAN_IS_COMPLETE;
+    requires_confirm_entry_by_head: ConfirmEntryByHead, NEW_BUCKET, NAME_IS_NOT_DELETED;
 }

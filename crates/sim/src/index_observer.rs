@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use wakedisk_format::keys::{self, HolderEntry, IndexKind};
+use wakedisk_format::keys::{self, HolderEntry, IndexKind, LabelEntry};
 use wakedisk_format::{
     DiskKey, DiskName, DiskState, Head, LogDescriptor, LogId, LogState, ReleaseReason, decode_object,
 };
@@ -15,6 +15,7 @@ pub struct IndexObserver {
     heads: BTreeMap<DiskKey, Head>,
     entries: BTreeSet<(IndexKind, DiskKey)>,
     holder_entries: BTreeSet<HolderEntry>,
+    label_entries: BTreeSet<LabelEntry>,
     recovered_descriptor_keys: BTreeSet<String>,
     /// Swaps that landed after the recovery of their log. They have held nothing, and need no entry.
     late_holders: BTreeSet<(DiskKey, LogId)>,
@@ -46,6 +47,9 @@ impl IndexObserver {
         if let Some(entry) = HolderEntry::parse_key(object_key) {
             update_set(&mut self.holder_entries, entry.clone(), body.is_some());
             return Some(entry.disk_name);
+        } else if let Some(entry) = LabelEntry::parse_key(object_key) {
+            update_set(&mut self.label_entries, entry.clone(), body.is_some());
+            return Some(entry.disk_key.name);
         } else if object_key.ends_with("/descriptor") {
             let descriptor: LogDescriptor = decode_object(object_key, body?).ok()?;
             self.recovered_descriptor_keys
@@ -76,6 +80,11 @@ impl IndexObserver {
         };
         if let Some((kind, key)) = required {
             ensure!(self.entries.contains(&(kind, key.clone())), "the index {kind:?} lacks {key:?}");
+        }
+        for (label_key, value) in head.labels.iter().filter(|_| head.state == DiskState::Live) {
+            let label_hash = LabelEntry::hash_label(label_key, value);
+            let entry = LabelEntry { label_hash, disk_key: key.clone(), label_version: head.label_version };
+            ensure!(self.label_entries.contains(&entry), "the index of labels lacks {entry:?}");
         }
         let last = head.last_holder.as_ref().filter(|last| last.reason == ReleaseReason::Takeover);
         let holder = head.holder.as_ref().or(head.suspended_by.as_ref()).or(last.map(|last| &last.holder));

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::ensure;
 use az::StrictAs;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, CreateRequest, ErrorKind, ForkRequest};
+use wakedisk_api::{ApiError, Client, CreateRequest, ErrorKind, ForkRequest, LabelUpdate};
 use wakedisk_engine::{
     Engine, EngineError, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName, WakeMode,
 };
@@ -109,6 +109,14 @@ pub async fn resize_disk(world: &World, host: &Host, record: &DiskRecord) {
     _ = send_request(world, host, "lifecycle.resize", resize).await;
 }
 
+/// [`crate::index_observer`] checks the result.
+pub async fn update_label(world: &World, host: &Host, record: &DiskRecord) {
+    let value = world.random.draw_bool(0.7).then(|| world.random.draw(0..2).to_string());
+    let update = LabelUpdate { labels: [("tag".to_owned(), value)].into() };
+    let relabel = async |client: Client| client.update_labels(record.name.as_str(), &update).await;
+    _ = send_request(world, host, "lifecycle.label", relabel).await;
+}
+
 /// Reads a snapshot by forking it. Returns `None` if it does not exist.
 pub async fn read_snapshot(
     world: &World,
@@ -184,7 +192,8 @@ pub async fn create_fork(
 ) -> anyhow::Result<()> {
     let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
     let tenant = choose_tenant(world).filter(|_| world.random.draw_bool(0.5));
-    let request = ForkRequest { tenant, ..ForkRequest::new(record.name.as_str()) };
+    let labels = [("parent".to_owned(), disk_name.to_owned())].into();
+    let request = ForkRequest { tenant, labels, ..ForkRequest::new(record.name.as_str()) };
     let fork = async |client: Client| client.fork_disk(disk_name, Some(name), &request).await;
     snapshot.check_found(&send_request(world, host, "lifecycle.fork", fork).await)
 }

@@ -44,6 +44,7 @@ pub enum OperationKind {
     /// A delete, and then an undelete that may race with another, a create or a purge.
     DeleteAndUndelete,
     Resize,
+    Label,
     Import,
     Export,
     CollectGarbage,
@@ -76,6 +77,7 @@ impl OperationKind {
         (Self::DeleteAndUndelete, 4),
         (Self::Purge, 3),
         (Self::Resize, 2),
+        (Self::Label, 4),
         (Self::Import, 2),
         (Self::Export, 2),
         (Self::CollectGarbage, 8),
@@ -238,6 +240,7 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             tokio::join!(lifecycle::undelete_disk(world, host, record), run_competing_request);
             wake_disk(world, record, false).await;
         }
+        (Label, _) => lifecycle::update_label(world, &holder, record).await,
         (Resize, _) => lifecycle::resize_disk(world, &holder, record).await,
         (Import, _) => lifecycle::import_disk(world, host, &choose_target(world, record)).await,
         (Export, snapshot) => lifecycle::export_disk(world, &holder, record, snapshot).await?,

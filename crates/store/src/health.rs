@@ -140,7 +140,7 @@ pub(crate) struct Operation<'a> {
     health: &'a Health,
     pub requester: Requester,
     pub method: Method,
-    key: &'a str,
+    pub key: &'a str,
     /// Until then, throttling is the store's limit for this one key, and says nothing about its other keys.
     pub key_limit_end: Option<Instant>,
     errors: Mutex<ErrorHistory>,

@@ -3,7 +3,7 @@
 mod disturbance;
 mod neighbours;
 mod recovery;
-mod timeline;
+pub(crate) mod timeline;
 
 use std::ops::Range;
 use std::time::{Duration, Instant};

@@ -33,7 +33,7 @@ struct Snapshot {
 pub struct Timeline(BTreeMap<Duration, Snapshot>);
 
 /// Returns the series of an OpenMetrics document whose name with labels contains any of `patterns`.
-fn parse_metrics(text: &str, patterns: &[String]) -> BTreeMap<String, f64> {
+pub fn parse_metrics(text: &str, patterns: &[String]) -> BTreeMap<String, f64> {
     text.lines()
         .filter(|line| !line.starts_with('#'))
         .filter_map(|line| line.rsplit_once(' '))

@@ -1,5 +1,6 @@
 //! `bench scale`: the operations whose cost must not grow with the fleet or its history. Every answer is verified.
 
+mod collection;
 pub(crate) mod population;
 
 use std::collections::BTreeSet;
@@ -10,12 +11,16 @@ use tokio::time::sleep;
 use wakedisk_api::{Client, Disk, DiskState, FsckRequest, ListQuery};
 
 use self::population::{GROUP_COUNT, GROUP_LABEL, PopulationArgs, format_fork_name, format_tenant_prefix};
+use crate::guest::{Guest, verify_disks};
 use crate::histogram::LatencyHistogram;
+use crate::load::{Load, LoadArgs, collect_samples};
 use crate::print_progress;
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs, collect_concurrently};
 
 const PAGE_SAMPLE_COUNT: u32 = 20;
+/// The guests that flush during `finalize`.
+const GUEST_COUNT: usize = 10;
 const DELETED_DISK_COUNT: u32 = 100;
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -29,6 +34,12 @@ enum Case {
     Pages,
     /// `fsck` of the metadata
     Fsck,
+    /// The requests of a host whose --awake-disks are idle
+    Idle,
+    /// The rate at which GC collects purged forks, of 25 a second and host
+    Purges,
+    /// The time from the end of a retention until the space is free
+    Retention,
     /// `list --host` and `drain` of a running host, and `list --host` of one that was killed
     Hosts,
 }
@@ -43,9 +54,12 @@ pub struct ScaleArgs {
     /// An earlier run with the same counts has filled --store-endpoint
     #[arg(long, requires = "store_endpoint")]
     populated: bool,
-    /// Number of disks that the host of the case `hosts` holds
+    /// Number of disks that the host of the cases `hosts` and `idle` holds
     #[arg(long, value_name = "COUNT", default_value_t = 800)]
     awake_disks: u32,
+    /// For how long the case `idle` counts requests
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    idle_duration: Duration,
     #[command(flatten)]
     setup: SetupArgs,
 }
@@ -123,7 +137,13 @@ impl Experiment {
         let query = ListQuery { prefix: Some(format_tenant_prefix(0)), ..ListQuery::default() };
         self.measure_pages("prefix_page", query, |_| true).await?;
         let query = ListQuery { labels: vec![(GROUP_LABEL.to_owned(), "0".to_owned())], ..ListQuery::default() };
-        self.measure_pages("label_page", query, |name| labelled.contains(name)).await?;
+        self.measure_pages("label_page", query.clone(), |name| labelled.contains(name)).await?;
+        let expected = Vec::from_iter(self.live_names.iter().filter(|name| labelled.contains(*name)).cloned());
+        check_names(
+            get_names(self.measure("list_label", client.find_all_disks(query)).await?),
+            &expected,
+            "the label",
+        )?;
         self.measure_pages("state_page", ListQuery { state: Some(DiskState::Awake), ..ListQuery::default() }, |_| {
             false
         })
@@ -150,6 +170,12 @@ impl Experiment {
         wake_disks(&self.setup).await?;
         let disks = self.measure("list_live_host", client.find_all_disks(query.clone())).await?;
         check_names(get_names(disks), &names, "the running host")?;
+        let awake_query = ListQuery { state: Some(DiskState::Awake), ..ListQuery::default() };
+        check_names(
+            get_names(self.measure("list_awake", client.find_all_disks(awake_query)).await?),
+            &names,
+            "the awake disks",
+        )?;
         check_names(self.measure("drain", host.client().drain_host()).await?.slept_disks, &names, "the drain")?;
         check_names(
             self.measure("empty_drain", host.client().drain_host()).await?.slept_disks,
@@ -172,13 +198,31 @@ impl Experiment {
             .map(drop)
     }
 
+    async fn measure_finalization(&mut self) -> Result<()> {
+        let (client, recorder) = (self.client.clone(), self.setup.create_recorder()?);
+        let disks = self.setup.open_disks(GUEST_COUNT, 1 << 30).await?;
+        let guests = Guest::connect_all(&recorder, &disks).await?;
+        let load = Load::start(&LoadArgs { rate: Some(50.0), ..LoadArgs::default() }, &guests)?;
+        let start_time = Instant::now();
+        let result = self.measure("finalize", client.finalize_bucket(drop)).await?;
+        ensure!(!result.was_finalized && result.damaged_disk_count == 0, "finalize reported {result:?}");
+        let period = start_time..Instant::now();
+        self.report.add_flushes(&collect_samples(&guests, load.stop().await)?, &period);
+        verify_disks(&recorder, &guests).await?;
+        Guest::disconnect_all(&guests).await;
+        self.setup.sleep_disks(&disks).await?;
+        collect_concurrently(disks.iter().map(async |disk| Ok(client.purge_disk(&disk.name, None).await?)))
+            .await
+            .map(drop)
+    }
+
     async fn run_case(&mut self, case: Case) -> Result<()> {
         let (client, disk_count) = (self.client.clone(), self.live_names.len() as u64);
         match case {
-            Case::Finalize => {
-                let result = self.measure("finalize", client.finalize_bucket(drop)).await?;
-                ensure!(!result.was_finalized && result.damaged_disk_count == 0, "finalize reported {result:?}");
-            }
+            Case::Finalize => self.measure_finalization().await?,
+            Case::Idle => self.measure_idle_cost().await?,
+            Case::Purges => self.measure_purges().await?,
+            Case::Retention => self.measure_retention().await?,
             Case::Names => {
                 check_names(self.measure("names", client.list_disk_names("")).await?, &self.live_names, "list-names")?
             }
@@ -196,6 +240,9 @@ impl Experiment {
 }
 
 pub async fn run(mut args: ScaleArgs) -> Result<Report> {
+    if args.cases.contains(&Case::Retention) {
+        args.setup.cluster.host_args.push(format!("--delete-retention={}s", collection::RETENTION.as_secs()));
+    }
     let setup = Setup::start(&args.setup).await?;
     let (client, population) = (setup.get_client(0)?, args.population);
     let title = format!(

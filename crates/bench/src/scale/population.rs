@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_api::Client;
 use wakedisk_dev_cluster::StoreAccess;
 use wakedisk_dev_store::{ControlClient, compute_etag};
-use wakedisk_format::keys::{self, IndexKind};
+use wakedisk_format::keys::{self, IndexKind, LabelEntry};
 use wakedisk_format::{
     DiskKey, Head, Labels, Marker, Pin, encode_finalized_object, encode_object, is_finalized_object,
 };
@@ -86,16 +86,20 @@ impl Templates {
     fn build_fork(&self, number: u32) -> Vec<(String, Bytes)> {
         let key = parse_first_key(&format_fork_name(number));
         let labels = Labels::from([(GROUP_LABEL.to_owned(), (number % GROUP_COUNT).to_string())]);
+        let label_hash = LabelEntry::hash_label(GROUP_LABEL, &labels[GROUP_LABEL]);
         let template = self.forks[number as usize % self.forks.len()].clone();
         let head = Head { id: rand::random::<u128>().into(), nonce: rand::random(), labels, ..template };
         let pin_key = keys::format_pin_key(head.get_parent_pin().expect("a fork has a parent"));
         let (head_key, entry_key) = (keys::format_head_key(&key), IndexKind::Live.format_entry_key(&key));
+        let label_key =
+            LabelEntry { label_hash, disk_key: key.clone(), label_version: head.label_version }.format_key();
         let encode_pin = if self.is_finalized { encode_finalized_object } else { encode_object };
         let mut objects = vec![
             (head_key.clone(), self.encode_head(&head_key, &head)),
             (pin_key.clone(), encode_pin(&pin_key, &Pin::Fork(key))),
         ];
-        objects.extend(self.is_finalized.then(|| (entry_key.clone(), encode_object(&entry_key, &Marker))));
+        let entry_keys = [entry_key, label_key].into_iter().filter(|_| self.is_finalized);
+        objects.extend(entry_keys.map(|key| (key.clone(), encode_object(&key, &Marker))));
         objects
     }
 

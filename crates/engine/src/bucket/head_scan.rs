@@ -1,8 +1,9 @@
 //! Lists `heads/` itself, which grows with every name ever used. It serves a bucket that has no indexes yet, their checks,
 //! and repairs that must rule out the existence of a head.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use wakedisk_format::{DiskKey, DiskName, FORMAT_1_FINAL_TOMBSTONE_SIZE, Head, keys};
 use wakedisk_store::{Class, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, Requester};
@@ -10,8 +11,11 @@ use wakedisk_store::{Class, ETag, ListPage, ListedObject, MAX_KEYS_PER_REQUEST, 
 use super::incarnations::get_next_key;
 use super::listing::{list_confirmed_page, list_merged_page};
 use super::omitted_heads::add_omitted_heads;
-use super::{HeadStore, KeyRange};
+use super::{HeadStore, KeyRange, compare_keys};
 use crate::error::Result;
+
+/// A LIST costs as much as this many GETs.
+pub(crate) const MIN_HEADS_PER_LIST: usize = 12;
 
 /// What a listing shows of a head.
 pub(crate) struct ListedHead {
@@ -20,6 +24,8 @@ pub(crate) struct ListedHead {
     /// Not set for every final tombstone. A marker also sets it for a head that is `Moved`, and for a tombstone that has a
     /// successor and no packs.
     pub is_final_tombstone: bool,
+    /// Set for every live head of version 5, and in a finalized bucket for no deleted head.
+    pub is_live: bool,
 }
 
 /// A position in the listing of all heads. The default is its start.
@@ -51,7 +57,12 @@ impl HeadCursor {
             if let Some(key) = keys::parse_head_key(&object_key) {
                 let is_final_tombstone = [FORMAT_1_FINAL_TOMBSTONE_SIZE, Head::FINAL_TOMBSTONE_SIZE].contains(&size)
                     || marker_keys.remove(&keys::format_final_marker_key(&key, &etag.0));
-                heads.push(ListedHead { key, etag, is_final_tombstone });
+                heads.push(ListedHead {
+                    key,
+                    etag,
+                    is_final_tombstone,
+                    is_live: !is_final_tombstone && Head::is_live_size(size),
+                });
             } else if object_key.contains(keys::FINAL_MARKER_INFIX) {
                 marker_keys.insert(object_key);
             }
@@ -79,12 +90,42 @@ impl HeadStore {
         cursor.advance(page)
     }
 
-    /// Returns the heads in one LIST that starts at `name`. It may omit or corrupt any.
-    pub async fn list_etags(&self, requester: Requester, name: &DiskName) -> Vec<(DiskKey, ETag)> {
+    /// Returns the heads in one LIST that starts at `name`, and whether it has reached the last. It may omit or corrupt any.
+    async fn list_heads_from(&self, requester: Requester, name: &DiskName, limit: usize) -> (Vec<ListedHead>, bool) {
         // '.' precedes '/', and '~' follows every character of a name.
         let after = format!("{}{name}.~", keys::HEADS_PREFIX);
-        let page = self.store.list_page(requester, keys::HEADS_PREFIX, Some(&after), MAX_KEYS_PER_REQUEST).await;
-        page.objects.into_iter().filter_map(|object| Some((keys::parse_head_key(&object.key)?, object.etag))).collect()
+        let page = self.store.list_page(requester, keys::HEADS_PREFIX, Some(&after), limit).await;
+        let (heads, next_cursor) = HeadCursor::default().advance(page);
+        (heads, next_cursor.is_none())
+    }
+
+    /// Returns what LISTs show of `keys`, which are in the order of listings. It omits final tombstones, and keys that are cheaper to read, because
+    /// tombstones lie between them, so it sends at most one LIST and one more for each [`MIN_HEADS_PER_LIST`] keys.
+    pub async fn list_selected_heads(&self, requester: Requester, keys: &[&DiskKey]) -> BTreeMap<DiskKey, ListedHead> {
+        let Some(first) = keys.first() else { return BTreeMap::new() };
+        let select_heads = |mut heads: Vec<ListedHead>| {
+            heads.retain(|listed| {
+                !listed.is_final_tombstone && keys.binary_search_by(|key| compare_keys(key, &listed.key)).is_ok()
+            });
+            heads
+        };
+        let (heads, is_last) = self.list_heads_from(requester, &first.name, MAX_KEYS_PER_REQUEST).await;
+        let is_covered =
+            |key: &&DiskKey| is_last || heads.last().is_some_and(|last| compare_keys(key, &last.key).is_le());
+        let covered_count = keys.partition_point(is_covered);
+        let mut heads = select_heads(heads);
+        // The listings overlap, since the share of tombstones varies.
+        let step = covered_count * 7 / 8;
+        if step >= MIN_HEADS_PER_LIST {
+            let parts = keys[covered_count..].chunks(step).filter(|part| part.len() >= MIN_HEADS_PER_LIST);
+            let list_part = async |part: &[&DiskKey]| {
+                select_heads(
+                    self.list_heads_from(requester, &part[0].name, part.len() * MAX_KEYS_PER_REQUEST / step).await.0,
+                )
+            };
+            heads.extend(join_all(parts.map(&list_part)).await.into_iter().flatten());
+        }
+        heads.into_iter().map(|listed| (listed.key.clone(), listed)).collect()
     }
 
     /// Returns the first heads in `range`, and the position after them unless they are the last.

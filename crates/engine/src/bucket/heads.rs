@@ -1,6 +1,6 @@
 //! Reads and swaps heads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use super::listing::explain_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::RateLimit;
-use crate::pacing::hedging::HedgeBudget;
+use crate::pacing::hedging::{HedgeBudget, MAX_METADATA_COPY_COUNT};
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
@@ -44,8 +44,8 @@ pub(crate) struct StoredHead {
     pub is_format_5: bool,
     /// Set in a [`HeadWrite::Conflict`] if the attempted version may have been written before this one.
     pub may_follow_own_swap: bool,
-    /// Set in the first version of a reservation, for its creator.
-    pub(super) entry_write: Option<EntryWrite>,
+    /// The PUTs of index entries that the creator of a reservation has started, by their keys.
+    pub(super) entry_writes: BTreeMap<String, EntryWrite>,
     /// The pages of snapshots that are inlined in `head`, but not in the stored object.
     loaded_pages: Arc<Vec<IdentifiedPage>>,
 }
@@ -95,7 +95,7 @@ impl StoredHead {
             is_format_5: is_finalized_object(&object.bytes),
             etag: object.etag,
             may_follow_own_swap: false,
-            entry_write: None,
+            entry_writes: BTreeMap::new(),
             loaded_pages: Arc::default(),
         })
     }
@@ -274,8 +274,18 @@ impl HeadStore {
     }
 
     pub async fn read_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
+        self.read_hedged_head(requester, key, MAX_METADATA_COPY_COUNT).await
+    }
+
+    /// Like [`Self::read_head`], with at most `max_copy_count` requests.
+    pub async fn read_hedged_head(
+        &self,
+        requester: Requester,
+        key: &DiskKey,
+        max_copy_count: usize,
+    ) -> Result<Option<StoredHead>> {
         let object_key = keys::format_head_key(key);
-        let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key, usize::MAX);
+        let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key, max_copy_count);
         let object = self.store.get_hedged(requester, &object_key, None, copy_count).await;
         object.map(|object| StoredHead::decode(key, object)).transpose()
     }
@@ -377,7 +387,9 @@ impl HeadStore {
             Some(holder) => self.index_writer.run_holder_swap(holder, &current.key, swap).boxed().await,
             None => swap.await,
         };
-        let mut write = interpret_outcome(current.key.clone(), head, &body, outcome)?;
+        let mut write = interpret_outcome(current.key.clone(), head.clone(), &body, outcome)?;
+        let (HeadWrite::Written(result) | HeadWrite::Conflict(result)) = &write;
+        self.gc_queue.defer_label_entries(current.find_unused_label_entries(&head, &result.head));
         if let HeadWrite::Conflict(conflicting) = &mut write {
             let is_slow = self.environment.get_boot_time().saturating_sub(start_time) > MAX_PROMPT_REFUSAL_DURATION;
             conflicting.may_follow_own_swap = conflicting.head.swap_count > swap_count && (is_resent || is_slow);
@@ -434,7 +446,7 @@ fn interpret_outcome(key: DiskKey, head: Head, body: &[u8], outcome: WriteOutcom
             etag,
             is_format_5: is_finalized_object(body),
             may_follow_own_swap: false,
-            entry_write: None,
+            entry_writes: BTreeMap::new(),
             loaded_pages: Arc::default(),
         })),
         WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),

@@ -14,6 +14,7 @@ use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 use super::listing::merge_pages;
 use super::{FormatStage, HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 /// For a read that has three round trips of time.
@@ -178,7 +179,7 @@ impl HeadStore {
     }
 
     async fn has_head(&self, requester: Requester, key: &DiskKey) -> bool {
-        self.has_object(requester, &keys::format_head_key(key), usize::MAX).await
+        self.has_object(requester, &keys::format_head_key(key), MAX_METADATA_COPY_COUNT).await
     }
 
     /// Precedes each swap of `current`. Its own marker lets a listing find it while it is being swapped, and that of
@@ -197,7 +198,7 @@ impl HeadStore {
         };
         let mark_second_incarnation = async {
             let marker_key = keys::format_incarnation_marker_key(&build_key(&key.name, 1));
-            if key.incarnation > 1 && !self.has_object(requester, &marker_key, usize::MAX).await {
+            if key.incarnation > 1 && !self.has_object(requester, &marker_key, MAX_METADATA_COPY_COUNT).await {
                 create_marker(marker_key).await;
             }
         };

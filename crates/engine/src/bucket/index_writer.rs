@@ -75,7 +75,7 @@ impl IndexWriter {
     }
 
     /// The condition keeps an entry from being overwritten, during which erasure-coded MinIO omits it from listings.
-    async fn write_object(&self, requester: Requester, object_key: &str, is_hedged: bool) {
+    pub(super) async fn write_object(&self, requester: Requester, object_key: &str, is_hedged: bool) {
         let copy_count =
             if is_hedged { self.hedges.choose_write_copy_count(requester.class, object_key, 0) } else { 1 };
         self.store.create_hedged(requester, object_key, encode_object(object_key, &Marker), copy_count).await;

@@ -14,10 +14,13 @@ const MIN_DIVIDED_PAGE_COUNT: usize = 3;
 /// Where the keys' density is known, a division aims at ranges of this many pages.
 const PAGES_PER_RANGE: usize = 4;
 
-/// Orders heads as listings do, in which `a-1` precedes `a`.
+/// Orders names as listings do, in which `a-1` precedes `a`.
+pub(crate) fn compare_names(left: &DiskName, right: &DiskName) -> Ordering {
+    left.as_str().bytes().chain([b'/']).cmp(right.as_str().bytes().chain([b'/']))
+}
+
 pub(crate) fn compare_keys(left: &DiskKey, right: &DiskKey) -> Ordering {
-    let order = left.name.as_str().bytes().chain([b'/']).cmp(right.name.as_str().bytes().chain([b'/']));
-    order.then(left.incarnation.cmp(&right.incarnation))
+    compare_names(&left.name, &right.name).then(left.incarnation.cmp(&right.incarnation))
 }
 
 /// Returns the position after all incarnations of `name`.

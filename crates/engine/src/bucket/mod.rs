@@ -34,13 +34,13 @@ pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
-pub(crate) use self::gc_queue::{GcQueue, MAX_ENTRIES_PER_BATCH, Requests, StoredBatch, add_duration};
-pub(crate) use self::head_scan::ListedHead;
+pub(crate) use self::gc_queue::{GcQueue, MAX_ENTRIES_PER_BATCH, Requests, StoredBatch, add_duration, parse_gc_entry};
+pub(crate) use self::head_scan::{ListedHead, MIN_HEADS_PER_LIST};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadStore, HeadWrite, SnapshotLoad, StoredHead};
-pub(crate) use self::index::{AuditedKey, HeadIndex};
+pub(crate) use self::index::{AuditedKey, HeadIndex, NamePage};
 pub(crate) use self::index_writer::{HolderEntryGuard, IndexWriter, RetiredEntry};
-pub(crate) use self::key_ranges::{IndexPage, KeyRange, compare_keys, get_last_key, scan_pages};
+pub(crate) use self::key_ranges::{IndexPage, KeyRange, compare_keys, compare_names, get_last_key, scan_pages};
 pub(crate) use self::listing::has_confirmed_packs;
 pub(crate) use self::locations::{
     ReadUnit, RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, locate_copies,

@@ -50,7 +50,7 @@ impl HeadStore {
         reservation: &StoredHead,
     ) -> Result<StoredHead> {
         // Rule `IndexBeforeCommit`: the link makes the reservation the disk's head.
-        self.index_writer.ensure_live_entry(requester, reservation).await;
+        self.index_writer.ensure_live_entries(requester, reservation).await;
         let redirect = soft_deletion::create_redirect(source.head.id, reservation.key.clone());
         let link = self.swap_head(requester, source, redirect);
         match futures::join!(link, self.write_incarnation_markers(requester, reservation)).0? {

@@ -152,7 +152,7 @@ impl HeadStore {
         }
         // Until the claim ends, the entry of `source` leads to `occupant`.
         if occupant.head.state == DiskState::Live {
-            self.index_writer.ensure_live_entry(requester, &occupant).await;
+            self.index_writer.ensure_live_entries(requester, &occupant).await;
         }
         let mut head = source.head.clone();
         soft_deletion::end_claim(&mut head, &occupant.head);

@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 use std::future::ready;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use wakedisk_format::keys::IndexKind;
-use wakedisk_format::{DiskId, DiskKey, DiskState, PackId, PackPosition, Pin, PinId, Successor, keys};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Pin, PinId, Successor, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::parts::{CONCURRENT_PAGE_COUNT, hash_key};
@@ -17,10 +17,17 @@ use crate::bucket::{HeadStore, IndexPage, KeyRange, PinStore, StoredHead, has_co
 use crate::error::Result;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
+pub(super) const PACKS_PREFIX: &str = "packs/";
 const MAX_SERIALLY_LISTED_PIN_COUNT: usize = 20_000;
 const MAX_PACK_RANGE_COUNT: usize = 1024;
 /// Each reads a page of heads at once.
-const CONCURRENT_SEARCHED_PAGE_COUNT: usize = 8;
+pub(super) const CONCURRENT_SEARCHED_PAGE_COUNT: usize = 8;
+
+/// Returns the disk of a pack or of a page of snapshots.
+fn parse_disk_id(object_key: &str) -> Option<DiskId> {
+    let is_known = keys::parse_pack_key(object_key).is_some() || keys::parse_snapshot_object_key(object_key).is_some();
+    object_key.split('/').nth(1).filter(|_| is_known)?.parse().ok()
+}
 
 impl Fsck {
     /// Returns the disk id and a problem for each missing head in the chains that start at `successors`. `checked_ids` are known to have
@@ -57,13 +64,12 @@ impl Fsck {
         stream::iter(successors).map(check_chain).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns the pins that GC keeps although they lead to no head of their owner, each with its body.
-    /// Skips the owners that satisfy `is_known`, of which there are about `known_count`.
-    async fn list_dangling_pins(
+    /// Returns the pins whose owners do not satisfy `is_known`. The bucket has about `disk_count` disks.
+    pub(super) async fn list_unknown_pins(
         &self,
         is_known: impl Fn(DiskId) -> bool + Sync,
-        known_count: usize,
-    ) -> Vec<(PinId, Pin)> {
+        disk_count: usize,
+    ) -> Vec<PinId> {
         let list_pins = async |prefix: String| {
             let (mut pins, mut after) = (Vec::new(), None);
             loop {
@@ -76,11 +82,15 @@ impl Fsck {
                 after = page.objects.pop().map(|object| object.key).or(after);
             }
         };
-        let prefixes = match known_count > MAX_SERIALLY_LISTED_PIN_COUNT {
+        let prefixes = match disk_count > MAX_SERIALLY_LISTED_PIN_COUNT {
             true => Vec::from_iter((0..=u8::MAX).map(|byte| format!("pins/{byte:02x}"))),
             false => vec!["pins/".to_owned()],
         };
-        let pins = stream::iter(prefixes).map(&list_pins).buffered(CONCURRENT_PAGE_COUNT).concat().await;
+        stream::iter(prefixes).map(&list_pins).buffered(CONCURRENT_PAGE_COUNT).concat().await
+    }
+
+    /// Returns those of `pins` that GC keeps although they lead to no head of their owner, each with its body.
+    async fn select_dangling_pins(&self, pins: Vec<PinId>) -> Vec<(PinId, Pin)> {
         // A host of release 0.4.0 may be about to create the head of a pending pin.
         let are_pending_pins_reported = self.gate.is_finalized().await.unwrap_or(true);
         let select_pin = |pin: PinId| async move {
@@ -107,12 +117,9 @@ impl Fsck {
         lost_successor_ids: &BTreeSet<DiskId>,
     ) -> Vec<String> {
         let is_known = |disk_id| checked_ids.contains(&disk_id) || lost_successor_ids.contains(&disk_id);
-        let pins = self.list_dangling_pins(is_known, checked_ids.len()).await;
-        let inner_bounds = checked_ids.iter().copied().step_by(1 + checked_ids.len() / MAX_PACK_RANGE_COUNT);
-        let bounds = Vec::from_iter([None].into_iter().chain(inner_bounds.map(Some)).chain([None]));
-        let listings = stream::iter(1..bounds.len()).map(|index| self.list_disk_ids(bounds[index - 1], bounds[index]));
-        let listings = listings.buffer_unordered(CONCURRENT_PAGE_COUNT).map(|disk_ids| &disk_ids - checked_ids);
-        let mut unknown_ids = self.skip_new_disks(listings.concat().await, key_hashes).await;
+        let pins = self.select_dangling_pins(self.list_unknown_pins(is_known, checked_ids.len()).await).await;
+        let unknown_ids = self.list_unknown_ids(PACKS_PREFIX, checked_ids).await;
+        let mut unknown_ids = self.skip_new_disks(unknown_ids, key_hashes).await;
         unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));
         // An unreadable head may own the packs, and is a problem itself.
         let Ok(unknown_ids) = self.retain_ids_without_head(unknown_ids).await else { return Vec::new() };
@@ -137,6 +144,15 @@ impl Fsck {
         problems
     }
 
+    /// Returns the disks other than `known_ids` that have objects under `prefix`.
+    pub(super) async fn list_unknown_ids(&self, prefix: &str, known_ids: &BTreeSet<DiskId>) -> BTreeSet<DiskId> {
+        let inner_bounds = known_ids.iter().copied().step_by(1 + known_ids.len() / MAX_PACK_RANGE_COUNT);
+        let bounds = Vec::from_iter([None].into_iter().chain(inner_bounds.map(Some)).chain([None]));
+        let listings =
+            stream::iter(1..bounds.len()).map(|index| self.list_disk_ids(prefix, bounds[index - 1], bounds[index]));
+        listings.buffer_unordered(CONCURRENT_PAGE_COUNT).map(|disk_ids| &disk_ids - known_ids).concat().await
+    }
+
     /// Removes from `disk_ids` the disks that were created during the check, which has read the heads with `key_hashes`.
     async fn skip_new_disks(&self, disk_ids: BTreeSet<DiskId>, key_hashes: &BTreeSet<u64>) -> BTreeSet<DiskId> {
         let disk_ids = Mutex::new(disk_ids);
@@ -148,7 +164,9 @@ impl Fsck {
                 }
                 let page = self.index.list_page(REQUESTER, kind, &range, MAX_KEYS_PER_REQUEST).await;
                 let new_keys = page.keys.iter().filter(|key| !key_hashes.contains(&hash_key(key)));
-                self.remove_ids_of_heads(new_keys.collect(), &disk_ids).await.map(|()| page)
+                let heads = try_join_all(new_keys.map(|key| self.read_disk_id(key))).await?;
+                heads.into_iter().flatten().for_each(|(disk_id, _)| _ = disk_ids.lock().remove(&disk_id));
+                Ok(page)
             };
             // The search of all heads decides what an unreadable one means.
             drop(scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &read_new_heads).await);
@@ -167,47 +185,59 @@ impl Fsck {
     /// Returns those of `disk_ids` that no head has, except redirects. Fails if a head is unreadable.
     pub(super) async fn retain_ids_without_head(&self, disk_ids: BTreeSet<DiskId>) -> Result<BTreeSet<DiskId>> {
         let disk_ids = Mutex::new(disk_ids);
-        // A final tombstone can have a late upload.
+        self.search_heads(&disk_ids, &Mutex::default()).await.map(|()| disk_ids.into_inner())
+    }
+
+    /// Reads heads, final tombstones too, until it has found all of `disk_ids`. Moves each from there to `found_keys`. Fails
+    /// at the end if a head was unreadable.
+    pub(super) async fn search_heads(
+        &self,
+        disk_ids: &Mutex<BTreeSet<DiskId>>,
+        found_keys: &Mutex<Vec<DiskKey>>,
+    ) -> Result<()> {
+        let result = Mutex::new(Ok(()));
         let read_heads = async |range: KeyRange| {
             if disk_ids.lock().is_empty() {
                 return Ok(IndexPage::default());
             }
             let (heads, next_after) = self.heads.list_range(REQUESTER, &range).await;
             let keys = Vec::from_iter(heads.into_iter().map(|listed| listed.key));
-            self.remove_ids_of_heads(keys.iter().collect(), &disk_ids).await.map(|()| IndexPage { keys, next_after })
+            for head in join_all(keys.iter().map(|key| self.read_disk_id(key))).await {
+                match head {
+                    Ok(Some((disk_id, key))) if disk_ids.lock().remove(&disk_id) => found_keys.lock().push(key),
+                    Ok(_) => {}
+                    Err(error) => *result.lock() = Err(error),
+                }
+            }
+            Ok(IndexPage { keys, next_after })
         };
         scan_pages(KeyRange::default(), CONCURRENT_SEARCHED_PAGE_COUNT, &read_heads).await?;
-        Ok(disk_ids.into_inner())
+        result.into_inner()
     }
 
-    async fn remove_ids_of_heads(&self, keys: Vec<&DiskKey>, disk_ids: &Mutex<BTreeSet<DiskId>>) -> Result<()> {
-        let remove_id = async |key: &DiskKey| {
-            let Some(mut stored) = self.heads.read_head(REQUESTER, key).await? else { return Ok(()) };
-            // The packs belong to the head at its destination, which can be newer than the listing.
-            if stored.head.state == DiskState::Moved {
-                stored = self.heads.follow_destinations(REQUESTER, stored).await?;
-            }
-            if stored.head.state != DiskState::Moved {
-                disk_ids.lock().remove(&stored.head.id);
-            }
-            Ok(())
-        };
-        try_join_all(keys.into_iter().map(&remove_id)).await.map(drop)
+    /// Returns the disk that has or had its head at `key`, and the key of that head.
+    pub(super) async fn read_disk_id(&self, key: &DiskKey) -> Result<Option<(DiskId, DiskKey)>> {
+        let Some(mut stored) = self.heads.read_head(REQUESTER, key).await? else { return Ok(None) };
+        // The packs belong to the head at its destination, which can be newer than the listing.
+        if stored.head.state == DiskState::Moved {
+            stored = self.heads.follow_destinations(REQUESTER, stored).await?;
+        }
+        Ok((stored.head.state != DiskState::Moved).then_some((stored.head.id, stored.key)))
     }
 
-    /// Returns the disks that have packs, between the exclusive bounds `start` and `end`.
-    async fn list_disk_ids(&self, start: Option<DiskId>, end: Option<DiskId>) -> BTreeSet<DiskId> {
-        let format_last_key = |disk_id| keys::format_pack_key(PackId { disk_id, position: PackPosition::MAX });
+    /// Returns the disks that have objects under `prefix`, between the exclusive bounds `start` and `end`.
+    async fn list_disk_ids(&self, prefix: &str, start: Option<DiskId>, end: Option<DiskId>) -> BTreeSet<DiskId> {
+        let format_last_key = |disk_id| format!("{prefix}{disk_id}/~");
         let (mut disk_ids, mut after, end_key) =
-            (BTreeSet::new(), start.map(format_last_key), end.map(keys::format_packs_prefix));
+            (BTreeSet::new(), start.map(format_last_key), end.map(|disk_id| format!("{prefix}{disk_id}/")));
         let mut limit = 1;
         loop {
-            let page = self.store.list_page(REQUESTER, "packs/", after.as_deref(), limit).await;
+            let page = self.store.list_page(REQUESTER, prefix, after.as_deref(), limit).await;
             for object in page.objects {
                 if end_key.as_ref().is_some_and(|end_key| object.key >= *end_key) {
                     return disk_ids;
                 }
-                let disk_id = keys::parse_pack_key(&object.key).map(|pack| pack.disk_id);
+                let disk_id = parse_disk_id(&object.key);
                 disk_ids.extend(disk_id);
                 after = disk_id.map(format_last_key).max(Some(object.key)).max(after);
             }

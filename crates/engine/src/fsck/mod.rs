@@ -3,6 +3,7 @@
 mod ancestors;
 mod frames;
 mod incarnations;
+mod leftovers;
 mod log_servers;
 mod logs;
 mod lost_heads;

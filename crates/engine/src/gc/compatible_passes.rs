@@ -31,7 +31,7 @@ pub(super) async fn run_compatible_passes(collector: Arc<Collector>) {
         }
         let own_log_id = collector.logs.wait_for_active().await.id;
         let log_ids = list_other_collectors(collector, own_log_id).await;
-        let select_head = |ListedHead { key, etag, is_final_tombstone }| {
+        let select_head = |ListedHead { key, etag, is_final_tombstone, .. }| {
             let own_score = compute_rendezvous_score(&key.name, own_log_id);
             let is_own = log_ids.iter().all(|log_id| compute_rendezvous_score(&key.name, *log_id) <= own_score);
             let entry = GcEntry::from_key(&key);

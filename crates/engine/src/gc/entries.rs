@@ -49,6 +49,11 @@ impl<'a> GcContext<'a> {
         {
             entry.pin = None;
         }
+        if !entry.label_entries.is_empty() && !self.is_dry_run {
+            self.charge_operations(1 + entry.label_entries.len()).await;
+            let result = collector.index.remove_label_entries(self.get_requester(), &entry.label_entries).await;
+            context.update_follow_up(|follow_up| follow_up.has_failed |= result.is_err());
+        }
         if let Some(log_id) = entry.recovered_log {
             self.defer_unswapped_disks(log_id).await;
         }

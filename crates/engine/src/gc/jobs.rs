@@ -182,7 +182,7 @@ impl GcContext<'_> {
     pub(super) async fn store_intent(self, key: &DiskKey) {
         if let Some(job) = self.job.filter(|job| job.intent_keys.lock().insert(key.clone())) {
             self.charge_writes(1).await;
-            let batch = self.collector.queue.store_intent(GcEntry::from_key(key)).await;
+            let batch = self.collector.queue.store_intent(GcEntry::from_key(key), false).await;
             job.batches.lock().extend(batch);
         }
     }

@@ -16,7 +16,7 @@ mod fork_chains;
 mod gaps;
 mod inheritance;
 mod jobs;
-mod late_copies;
+mod late_puts;
 mod maintenance;
 mod pins;
 mod relocation;
@@ -224,7 +224,7 @@ pub(crate) fn start_collector(collector: &Arc<Collector>) {
     let supervisor = &collector.supervisor;
     supervisor.spawn_service("GC queue writer", collector.queue.clone().run_writer());
     supervisor.spawn_service("GC requests", jobs::run_requests(collector.clone()));
-    supervisor.spawn_service("GC of late copies", late_copies::run_late_copies(collector.clone()));
+    supervisor.spawn_service("GC of late PUTs", late_puts::run_late_puts(collector.clone()));
     if collector.config.gc.is_enabled {
         supervisor.spawn_service("GC clock", jobs::run_clock(collector.clone()));
         supervisor.spawn_service("GC queue", jobs::run_polls(collector.clone()));

@@ -44,6 +44,13 @@ impl GcContext<'_> {
             outcome.affected_disks.push(current.key);
         }
         if let Err(error) = result {
+            // An index has led a pass to a lost head, which `fsck` reports.
+            if self.scope == Scope::Request
+                && outcome.version.is_none()
+                && self.collector.heads.read_head(self.get_requester(), key).await == Ok(None)
+            {
+                return outcome;
+            }
             self.update_follow_up(|follow_up| follow_up.has_failed = true);
             // The pages of a head version that has been replaced are garbage, so their absence is no damage.
             let current = self.collector.heads.read_existing_head(self.get_requester(), key).await;

@@ -15,7 +15,9 @@ use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
 
 use self::head_cache::HeadCache;
 use self::page_builder::PageBuilder;
-use crate::bucket::{DescriptorStore, HeadIndex, HeadStore, KeyRange, StoredDescriptor, StoredHead, scan_pages};
+use crate::bucket::{
+    DescriptorStore, HeadIndex, HeadStore, KeyRange, MIN_HEADS_PER_LIST, StoredDescriptor, StoredHead, scan_pages,
+};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
@@ -61,6 +63,10 @@ pub struct DiskFilter<'a> {
     /// Promises that `predicate` only selects disks that this host holds, has suspended or has lost in a takeover, which
     /// saves the requests for the others.
     pub host_name: Option<&'a str>,
+    /// Promises that `predicate` only selects disks that are awake or suspended.
+    pub is_held: bool,
+    /// Promises that `predicate` only selects disks with all of these keys and values.
+    pub labels: &'a [(String, String)],
     pub predicate: Option<&'a (dyn Fn(&DiskInfo) -> bool + Sync)>,
 }
 
@@ -145,34 +151,48 @@ impl Catalog {
     /// Like [`Self::list_disks`] for the disks that match `filter`.
     pub async fn find_disks(&self, filter: DiskFilter<'_>, after: Option<&DiskName>, limit: usize) -> Result<DiskPage> {
         let mut listing = PageBuilder::new(self, filter, limit.clamp(1, MAX_KEYS_PER_REQUEST));
-        let next_after = match filter.host_name.filter(|_| self.index.is_complete()) {
+        let next_after = match filter.host_name {
+            _ if !self.index.is_complete() => listing.add_disks_in_order(after).await?,
             Some(host_name) => listing.add_disks_of_host(host_name, after).await?,
-            None => listing.add_disks_in_order(after).await?,
+            None => listing.add_disks_of_sparsest_index(after).await?,
         };
         Ok(listing.finish(next_after))
     }
 
-    /// Passes the names that start with `name_prefix` to `consume`, in batches and in no particular order, and reads almost
-    /// no head. They include those of unfinished creations, and a name can be repeated.
+    /// Passes the names of the disks that start with `name_prefix` to `consume`, in batches and in no particular order. A name
+    /// can be repeated.
     pub async fn scan_names<F: Future<Output = ()>>(
         &self,
         name_prefix: &str,
         consume: impl Fn(Vec<DiskName>) -> F,
     ) -> Result<()> {
         let process_page = async |range: KeyRange| {
-            let (page, uncertain_keys) = self.index.list_undeleted_page(REQUESTER, range).await;
-            let is_deleted = async |key| match self.heads.read_head(REQUESTER, key).await {
-                Ok(stored) => Ok(stored.is_some_and(|stored| stored.head.state.is_name_free()).then_some(key)),
-                Err(EngineError::Damaged(_)) => Ok(None),
-                Err(error) => Err(error),
-            };
-            let deleted_keys = try_join_all(uncertain_keys.iter().map(&is_deleted)).await?;
-            let deleted_keys = BTreeSet::from_iter(deleted_keys.into_iter().flatten());
-            consume(page.keys.iter().filter(|key| !deleted_keys.contains(key)).map(|key| key.name.clone()).collect())
-                .await;
+            let page = self.index.list_page(REQUESTER, IndexKind::Live, &range, MAX_KEYS_PER_REQUEST).await;
+            consume(self.select_live_names(&page.keys).await?).await;
             Ok(page)
         };
         scan_pages(KeyRange::from_prefix(name_prefix), CONCURRENT_PAGE_COUNT, &process_page).await
+    }
+
+    /// Returns the names of those `keys` whose heads are live, damaged or lost. Rule `ConfirmEntryByHead`: a late PUT can
+    /// create the entry of any deleted head again.
+    async fn select_live_names(&self, keys: &[DiskKey]) -> Result<Vec<DiskName>> {
+        let listed = match self.index.is_complete() && keys.len() >= MIN_HEADS_PER_LIST {
+            true => self.heads.list_selected_heads(REQUESTER, &Vec::from_iter(keys)).await,
+            false => BTreeMap::new(),
+        };
+        let (live_keys, other_keys): (Vec<_>, Vec<_>) =
+            keys.iter().partition(|key| listed.get(key).is_some_and(|listed| listed.is_live));
+        let read_head = async |key: &DiskKey| {
+            self.heads.commit_if_linked(REQUESTER, self.heads.read_existing_head(REQUESTER, key).await?).await
+        };
+        let select_name = async |key: &DiskKey| match Box::pin(read_head(key)).await {
+            Ok(stored) => Ok((stored.head.state == DiskState::Live).then_some(stored.key.name)),
+            Err(EngineError::Damaged(_)) => Ok(Some(key.name.clone())),
+            Err(error) => Err(error),
+        };
+        let other_names = try_join_all(other_keys.into_iter().map(&select_name)).await?;
+        Ok(live_keys.into_iter().map(|key| key.name.clone()).chain(other_names.into_iter().flatten()).collect())
     }
 
     /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.

@@ -67,7 +67,7 @@ impl DiskManager {
             },
         };
         // GC releases the pin if the export is abandoned.
-        self.heads.gc_queue.store_intent(GcEntry { pin: Some(pin), ..GcEntry::from_key(&source.key) }).await;
+        self.heads.gc_queue.store_intent(GcEntry { pin: Some(pin), ..GcEntry::from_key(&source.key) }, false).await;
         let id = ExportId { key: source.key, pin };
         let reader = self.open_export(&id).await?;
         let (size, manifest) = (reader.snapshot.size, Manifest::new(reader.snapshot.manifest.clone()));

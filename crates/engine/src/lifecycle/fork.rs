@@ -83,7 +83,11 @@ impl DiskManager {
     /// Rule `ConfirmAfterPin`: returns the snapshot of `pin` if the disk at `key` still has it. The pin does not protect a
     /// manifest that was read before it was created: rule `ForkConfirmedManifest`.
     pub(super) async fn confirm_snapshot(&self, key: &DiskKey, name: &SnapshotName, pin: PinId) -> Result<Snapshot> {
-        let current = self.heads.read_existing_head(Class::Control.into(), key).await?;
+        // No other request overlaps this one, and six more GETs save as much time as two more PUTs.
+        let current = match self.heads.read_hedged_head(Class::Control.into(), key, usize::MAX).await? {
+            Some(current) => current,
+            None => self.heads.read_existing_head(Class::Control.into(), key).await?,
+        };
         let current = self.heads.load_snapshot_by_id(Class::Control.into(), current, pin.snapshot_id).await?;
         // Rule `ConfirmOnlyLiveHead`: a soft-deleted head keeps snapshots that the undeleted disk may have dropped.
         let is_usable = |snapshot: &&Snapshot| snapshot.name.is_some() && current.head.state == DiskState::Live;
@@ -145,7 +149,7 @@ impl ForkCreation {
     async fn try_create_fork(&self) -> Result<Option<Fork>> {
         let (creator, name) = (&self.manager.creator, &self.specification.name);
         let (source, first) = self.read_source_and_reserve_name().boxed().await?;
-        let Reservation { stored, is_newest } =
+        let Reservation { mut stored, is_newest } =
             match creator.finish_reservation(name, first, self.build_reservation()).await? {
                 NameClaim::Reserved(reservation) => reservation,
                 NameClaim::Taken(stored) => return self.accept_existing_disk(stored, &source.parent).map(Some),
@@ -153,6 +157,7 @@ impl ForkCreation {
         if stored.head.state != DiskState::Creating {
             return Ok(None);
         }
+        self.manager.heads.index_writer.prepare_labels(Class::Control.into(), &mut stored, &self.specification.labels);
         let Source { parent, tenant, manifest } = source;
         let keys = match self.manager.packs.keys.load_tenant_keys(stored.head.id, tenant.as_ref()).await {
             Ok(keys) => keys,

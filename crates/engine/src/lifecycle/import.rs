@@ -67,7 +67,7 @@ impl DiskManager {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
         // GC cancels the import if it is abandoned.
-        self.heads.gc_queue.store_intent(GcEntry::from_key(&stored.key)).await;
+        self.heads.gc_queue.store_intent(GcEntry::from_key(&stored.key), false).await;
         let (info, manifest) = (DiskInfo::from(&stored), ManifestRef::default());
         let state = ImportState {
             stored,

@@ -22,7 +22,7 @@ const HEDGES_PER_SECOND: f64 = 150.0;
 const MAX_HEDGE_BURST: f64 = 600.0;
 /// A wake reads its metadata in three round trips with many requests each, whereas a cold start waits for dozens of
 /// frames one after another. Further copies are therefore left to those.
-const MAX_METADATA_COPY_COUNT: usize = 6;
+pub(crate) const MAX_METADATA_COPY_COUNT: usize = 6;
 /// A smaller prefetch window shows that the link is nearly full, and reduces the hedging budget in proportion.
 const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
 /// The further copies of small reads of metadata that each fork and wake earns, so that their cost follows the starts.
@@ -39,6 +39,15 @@ const DIRECTORY_WRITE_HEDGES_PER_SECOND: f64 = 1000.0;
 /// Suffices for one operation.
 const DIRECTORY_HEDGE_BURST: f64 = 24.0;
 const MAX_DIRECTORY_COUNT: u64 = 1024;
+
+tokio::task_local! {
+    static ARE_WRITES_HEDGED: bool;
+}
+
+/// Runs `operation`. Unless `is_hedged`, it sends one copy of each PUT.
+pub(crate) fn scope_write_hedging<F: Future>(is_hedged: bool, operation: F) -> impl Future<Output = F::Output> {
+    ARE_WRITES_HEDGED.scope(is_hedged, operation)
+}
 
 pub(crate) struct HedgeBudget {
     store: Arc<Store>,
@@ -86,22 +95,19 @@ impl HedgeBudget {
         self.take_metadata_copies(class, byte_count, self.hedge_count.min(MAX_METADATA_COPY_COUNT))
     }
 
-    /// Like [`Self::choose_copy_count`], for the small object at `key`, which all hosts may be reading at once.
+    /// Like [`Self::choose_copy_count`], for at most `max_count` reads of the small object at `key`, which all hosts may be reading at once.
     pub fn choose_shared_copy_count(&self, class: Class, key: &str, max_count: usize) -> usize {
         if !is_urgent(class) {
             return 1;
         }
-        let max_count = self.take_directory_copies(
-            key,
-            Direction::Read,
-            max_count.min(self.hedge_count).min(MAX_METADATA_COPY_COUNT),
-        );
+        let max_count = self.take_directory_copies(key, Direction::Read, max_count.min(self.hedge_count));
         self.take_metadata_copies(class, 0, max_count)
     }
 
     /// Returns how many identical PUTs to send for writing `byte_count` bytes to `key`.
     pub fn choose_write_copy_count(&self, class: Class, key: &str, byte_count: u64) -> usize {
-        if class != Class::Control || byte_count > MAX_HEDGED_WRITE_BYTES || !self.store.is_write_hedging_useful() {
+        let is_awaited = class == Class::Control && ARE_WRITES_HEDGED.try_get().unwrap_or(true);
+        if !is_awaited || byte_count > MAX_HEDGED_WRITE_BYTES || !self.store.is_write_hedging_useful() {
             return 1;
         }
         let copy_cost = (1.0 + byte_count as f64 / BYTES_PER_WRITE_TOKEN) * self.get_congestion_factor();

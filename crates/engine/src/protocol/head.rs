@@ -35,6 +35,12 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     if new.generation != old.generation {
         new.content_nonce = new.wake_nonce;
     }
+    // Rule `VersionLabelEntries`.
+    new.label_version = match new.state {
+        DiskState::Deleted | DiskState::Moved => 0,
+        _ if new.labels == old.labels => old.label_version,
+        _ => new.swap_count,
+    };
     new.was_never_live = (old.was_never_live || old.state == DiskState::Creating) && new.state != DiskState::Live;
     new.has_never_had_snapshot &= old.has_never_had_snapshot && new.count_snapshots() == 0;
     if let Some(reason) = find_release_reason(old, new) {
@@ -419,7 +425,6 @@ pub(crate) fn set_snapshot_expiry(head: &mut Head, id: SnapshotId, expires_at: O
         .for_each(|snapshot| snapshot.expires_at = expires_at);
 }
 
-/// No rule depends on the labels.
 pub(crate) fn set_labels(head: &mut Head, labels: Labels) {
     head.labels = labels;
 }

@@ -91,7 +91,7 @@ async fn filtered_pages_list_every_match_once() {
     for (name_prefix, limit, expected_count) in [("", 1000, 9), ("", 1, 9), ("disk-1", 1000, 2), ("disk-5", 1, 0)] {
         let (mut listed, mut after) = (Vec::new(), None);
         loop {
-            let filter = DiskFilter { host_name: None, name_prefix, predicate: Some(&predicate) };
+            let filter = DiskFilter { name_prefix, predicate: Some(&predicate), ..DiskFilter::default() };
             let page = host.engine.catalog.find_disks(filter, after.as_ref(), limit).await.unwrap();
             listed.extend(page.disks.into_iter().map(|info| info.name));
             after = page.next_after;

@@ -1,10 +1,11 @@
 //! The requests of forks and wakes. The clock is simulated and the latency constant, so durations count round trips.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, ForkSpecification, WakeMode};
+use wakedisk_engine::{EngineConfig, EngineError, ForkSpecification, WakeMode};
 use wakedisk_format::{DiskKey, Head, keys};
 use wakedisk_test_support::{Fault, Method};
 
@@ -201,4 +202,36 @@ async fn collects_what_a_late_copy_has_created_again() {
             assert_eq!(cluster.store.list_keys(prefix) != keys, is_created, "prefix={prefix} seconds={seconds}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lifetime_sends_copies_only_of_the_puts_of_its_start() {
+    const LIFETIME_COUNT: usize = 100;
+    let cluster = Cluster::with_cache(64 << 20);
+    let (_, image) = start_cold_host(&cluster).await;
+    let configure = |config: &mut EngineConfig| {
+        (config.gc.is_enabled, config.read_hedge_count, config.write_hedge_count) = (true, 12, 3);
+    };
+    let host = cluster.start_configured_host(configure).await;
+    host.connection.set_latency(20..200);
+    sleep_seconds(120).await;
+    let requests = host.record_requests();
+    for name in (0..LIFETIME_COUNT).map(|index| format!("fork-{index}")) {
+        let (_, disk) = host.engine.fork_and_wake_disk(specify_fork(&name, Some("base"))).await.unwrap();
+        image.clone().write_blocks(&disk.unwrap(), [0]).await;
+        host.sleep_disk(&name).await;
+        host.delete_disk(&name).await;
+    }
+    sleep_seconds(30).await;
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (method, key) in requests.lock().iter() {
+        let directory = if key.starts_with("heads/parent") { "parent" } else { key.split('/').next().unwrap() };
+        *counts.entry(format!("{method:?} {directory}")).or_default() += 1;
+    }
+    // Three copies of the reservation and of the commit, and one of the sleep, the purge and the final tombstone.
+    let expected_counts = [("heads", 9), ("live", 3), ("pins", 3), ("held", 1), ("packs", 1), ("deleted", 1)];
+    for (directory, expected_count) in expected_counts {
+        assert_eq!(counts[&format!("Put {directory}")] / LIFETIME_COUNT, expected_count, "counts={counts:?}");
+    }
+    println!("counts={counts:?}");
 }

@@ -4,6 +4,8 @@ use crate::{DiskKey, DiskName, LogId};
 
 /// Holds the entries of the disks that each host holds, has suspended or has lost in a takeover.
 pub const HOLDER_ENTRIES_PREFIX: &str = "held/";
+/// Holds an entry for each label of each live disk.
+pub const LABEL_ENTRIES_PREFIX: &str = "labels/";
 
 /// An index of heads, in the order of their keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +69,43 @@ impl HolderEntry {
     }
 }
 
+/// Says that the head at `disk_key` may have a label with `label_hash`.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LabelEntry {
+    pub label_hash: u64,
+    pub disk_key: DiskKey,
+    /// That of the head. Keeps a late DELETE from removing the entry of a label that has been set again.
+    pub label_version: u64,
+}
+
+impl LabelEntry {
+    /// A collision only costs a listing the reads of further heads.
+    pub fn hash_label(key: &str, value: &str) -> u64 {
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, format!("{key}={value}").as_bytes())
+    }
+
+    pub fn format_label_prefix(label_hash: u64) -> String {
+        format!("{LABEL_ENTRIES_PREFIX}{label_hash:016x}/")
+    }
+
+    pub fn format_key(&self) -> String {
+        let Self { label_hash, disk_key: DiskKey { name, incarnation }, label_version } = self;
+        append_checksum(format!(
+            "{}{name}/{incarnation:08x}-{label_version:016x}",
+            Self::format_label_prefix(*label_hash)
+        ))
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let mut segments = key.strip_prefix(LABEL_ENTRIES_PREFIX)?.split('/');
+        let (label_hash, name) = (u64::from_str_radix(segments.next()?, 16).ok()?, segments.next()?.parse().ok()?);
+        let mut fields = segments.next()?.split('-');
+        let disk_key = DiskKey { name, incarnation: u32::from_str_radix(fields.next()?, 16).ok()? };
+        let entry = Self { label_hash, disk_key, label_version: u64::from_str_radix(fields.next()?, 16).ok()? };
+        (entry.format_key() == key).then_some(entry)
+    }
+}
+
 fn append_checksum(key: String) -> String {
     let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, key.as_bytes());
     format!("{key}-{checksum:08x}")
@@ -78,14 +117,19 @@ fn refuses_a_key_with_any_flipped_bit() {
     let entry =
         HolderEntry { host_name: "..".to_owned(), disk_name: disk_key.name.clone(), log_id: 7.into(), nonce: 1 };
     let (live_key, holder_key) = (IndexKind::Live.format_entry_key(&disk_key), entry.format_key());
+    let label_entry =
+        LabelEntry { label_hash: LabelEntry::hash_label("a", "b"), disk_key: disk_key.clone(), label_version: 3 };
+    let label_key = label_entry.format_key();
+    assert_eq!(LabelEntry::parse_key(&label_key), Some(label_entry));
     assert_eq!(IndexKind::Live.parse_entry_key(&live_key), Some(disk_key));
     assert_eq!(HolderEntry::parse_key(&holder_key), Some(entry));
-    for key in [live_key, holder_key] {
+    for key in [live_key, holder_key, label_key] {
         for bit in 0..8 * key.len() {
             let mut bytes = key.clone().into_bytes();
             bytes[bit / 8] ^= 1 << (bit % 8);
             let corrupted = String::from_utf8_lossy(&bytes);
             assert_eq!((IndexKind::Live.parse_entry_key(&corrupted), HolderEntry::parse_key(&corrupted)), (None, None));
+            assert_eq!(LabelEntry::parse_key(&corrupted), None);
         }
     }
 }

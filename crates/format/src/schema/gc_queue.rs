@@ -1,6 +1,7 @@
 //! The objects under `gc/`.
 
 use super::{DiskKeyMessage, Wire, convert_field, require_field};
+use crate::keys::LabelEntry;
 use crate::{FormatError, GcAudit, GcBatch, GcClock, GcEntry, GcScan, GcTimer, PinId};
 
 type IdBytes = Vec<u8>;
@@ -23,6 +24,12 @@ define_message!(PinId => PinIdMessage {
     #[prost(bytes = "vec", tag = "3")] owner_id: Vec<u8>,
 });
 
+define_message!(LabelEntry => LabelEntryMessage {
+    #[prost(fixed64, tag = "1")] label_hash: u64,
+    #[prost(message, optional, tag = "2")] disk_key: Option<DiskKeyMessage>,
+    #[prost(uint64, tag = "3")] label_version: u64,
+});
+
 define_message!(GcEntry => GcEntryMessage {
     #[prost(message, optional, tag = "1")] key: Option<DiskKeyMessage>,
     #[prost(message, optional, tag = "2")] pin: Option<PinIdMessage>,
@@ -31,6 +38,7 @@ define_message!(GcEntry => GcEntryMessage {
     #[prost(uint32, tag = "5")] failure_count: u32,
     #[prost(uint64, optional, tag = "6")] expires_at: Option<u64>,
     #[prost(bytes = "vec", optional, tag = "7")] recovered_log: Option<IdBytes>,
+    #[prost(message, repeated, tag = "155")] label_entries: Vec<LabelEntryMessage>,
 });
 
 define_message!(GcBatch => GcBatchMessage {

@@ -42,6 +42,8 @@ define_message!(Head => HeadMessage {
     #[prost(bool, tag = "56")] is_quiesced: bool,
     #[prost(bool, tag = "65")] has_never_had_snapshot: bool,
     #[prost(uint64, tag = "66")] fork_depth: u64,
+    // Tag 155 is that of `HeadPaddingMessage`.
+    #[prost(uint64, tag = "156")] label_version: u64,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
     #[prost(message, optional, tag = "110")] tenant: Option<DiskTenantMessage>,
 });
@@ -57,6 +59,13 @@ define_message!(BaseTenant => BaseTenantMessage {
     #[prost(string, tag = "1")] name: String,
     #[prost(fixed64, tag = "2")] id: u64,
 });
+
+/// Follows a [`HeadMessage`], whose readers skip it.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct HeadPaddingMessage {
+    #[prost(bytes = "vec", tag = "155")]
+    pub padding: Vec<u8>,
+}
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct ReservationMessage {

@@ -149,7 +149,8 @@ async fn find_own_disks(daemon: &Daemon) -> HostResult<OwnDisks<'_>> {
     let mut own = OwnDisks { host_name: &daemon.name, other_urls: Vec::new(), disks: Vec::new() };
     let list_disks = async {
         let has_own_name = |info: &DiskInfo| own.find_attachment(info).is_some();
-        let filter = DiskFilter { name_prefix: "", host_name: Some(&daemon.name), predicate: Some(&has_own_name) };
+        let filter =
+            DiskFilter { host_name: Some(&daemon.name), predicate: Some(&has_own_name), ..DiskFilter::default() };
         let (mut disks, mut after) = (Vec::new(), None);
         loop {
             let page = daemon.engine.catalog.find_disks(filter, after.as_ref(), MAX_PAGE_SIZE).await?;

@@ -16,8 +16,8 @@ use wakedisk_engine::{DiskFilter, DiskInfo, DiskName, ReleaseReason};
 use super::Routes;
 use super::disks::{describe_disk, get_disk_state};
 use super::extract::{QueryParameters, parse_name};
-use super::maintenance::stream_progress;
-use crate::daemon::Daemon;
+use super::maintenance::{acquire_job_permit, stream_job};
+use crate::daemon::{Daemon, MAX_NAME_SCAN_COUNT};
 use crate::error::{HostError, HostResult};
 use crate::tokens::Principal;
 
@@ -76,8 +76,13 @@ async fn list_disks(
     let name_prefix = resolve_prefix(&principal, query.prefix.as_deref())?;
     let predicate = |info: &DiskInfo| matches_query(info, &query);
     let has_predicate = query.host.is_some() || query.state.is_some() || !query.labels.is_empty();
-    let filter =
-        DiskFilter { name_prefix, host_name: query.host.as_deref(), predicate: has_predicate.then_some(&predicate) };
+    let filter = DiskFilter {
+        name_prefix,
+        host_name: query.host.as_deref(),
+        is_held: query.state.is_some_and(|state| state != DiskState::Asleep),
+        labels: &query.labels,
+        predicate: has_predicate.then_some(&predicate),
+    };
     let page = daemon.run_query(daemon.engine.catalog.find_disks(filter, after.as_ref(), limit)).await?;
     let next_after = page.next_after.as_ref().map(DiskName::to_string);
     let damaged_names = page.damaged_names.iter().map(ToString::to_string).collect();
@@ -86,7 +91,7 @@ async fn list_disks(
 
 /// List the names of all disks
 ///
-/// This reads no disk, so it is much faster than `/v1/disks`, but includes the names of unfinished creations and imports.
+/// This describes no disk, so it is faster than `/v1/disks`.
 /// Each line has further names, and the list is complete only if the last is `finished`. A name can be repeated.
 #[utoipa::path(get, path = "/v1/disk-names", tag = "disks", params(NameQuery), responses(
     (status = OK, body = Progress<NameBatch>, content_type = "application/x-ndjson"), (status = "default", body = ApiError)))]
@@ -102,9 +107,10 @@ async fn list_disk_names(
         Ok(engine.catalog.scan_names(&name_prefix, send_names).await?)
     };
     let receiver = Mutex::new(receiver);
-    stream_progress(daemon, job, move || {
+    let permit = acquire_job_permit(&daemon.name_scan_permits, MAX_NAME_SCAN_COUNT, "list-names")?;
+    Ok(stream_job(daemon, permit, job, move || {
         let mut receiver = receiver.lock();
         let pages = std::iter::from_fn(|| receiver.try_recv().ok());
         NameBatch { names: pages.flatten().map(String::from).collect() }
-    })
+    }))
 }

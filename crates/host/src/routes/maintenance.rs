@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, ErrorKind, FinalizeReport, FinalizeRequest, GcReport, GcRequest, Progress};
@@ -27,20 +27,34 @@ pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(collect_garbage)).routes(routes!(finalize_bucket))
 }
 
-/// Runs `job` for as long as the client stays connected, and sends it each result of `get_report` as it goes.
+/// Takes one of the `max_count` `permits` for the requests `request_names`.
+pub(super) fn acquire_job_permit(
+    permits: &Arc<Semaphore>,
+    max_count: usize,
+    request_names: &str,
+) -> HostResult<OwnedSemaphorePermit> {
+    let message = format!("the host already runs {max_count} {request_names} requests");
+    permits.clone().try_acquire_owned().map_err(|_| HostError::new(ErrorKind::HostUnavailable, message))
+}
+
+/// Like [`stream_job`], as one of the host's maintenance jobs.
 pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     daemon: Arc<Daemon>,
     job: impl Future<Output = HostResult<()>> + Send + 'static,
     get_report: impl Fn() -> T + Send + Sync + 'static,
 ) -> HostResult<Response> {
-    let permit = daemon.maintenance_permits.clone().try_acquire_owned().map_err(|_| {
-        HostError::new(
-            ErrorKind::HostUnavailable,
-            format!(
-                "the host already runs {MAX_MAINTENANCE_JOB_COUNT} gc, fsck, finalize, list-names and backup requests"
-            ),
-        )
-    })?;
+    let permit =
+        acquire_job_permit(&daemon.maintenance_permits, MAX_MAINTENANCE_JOB_COUNT, "gc, fsck, finalize and backup")?;
+    Ok(stream_job(daemon, permit, job, get_report))
+}
+
+/// Runs `job` for as long as the client stays connected, and sends it each result of `get_report` as it goes.
+pub(super) fn stream_job<T: Serialize + Send + 'static>(
+    daemon: Arc<Daemon>,
+    permit: OwnedSemaphorePermit,
+    job: impl Future<Output = HostResult<()>> + Send + 'static,
+    get_report: impl Fn() -> T + Send + Sync + 'static,
+) -> Response {
     let (sender, mut receiver) = mpsc::channel(1);
     let format_line =
         |progress: Progress<T>| serde_json::to_string(&progress).expect("reports always serialize") + "\n";
@@ -74,7 +88,7 @@ pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     });
     let lines =
         futures::stream::poll_fn(move |context| receiver.poll_recv(context).map(|line| line.map(Ok::<_, Infallible>)));
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
 }
 
 /// Examine every disk and collect its garbage now, within the host's rate limit

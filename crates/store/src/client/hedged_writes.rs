@@ -2,7 +2,7 @@
 //!
 //! Each copy may take effect late, exactly like a request that has timed out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,43 +10,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
+use tokio::sync::mpsc;
 
 use super::{Method, Store, WriteOutcome, compute_md5_etag};
 use crate::{Direction, ETag, Object, Priority, PutCondition, Requester, StoreError};
 
+/// With fewer samples, a slow store is assumed to have a spread, so that the first wakes of a new host are hedged too.
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 64;
 /// Copies are sent only if fast PUTs take at least this long, and the median at least this much longer.
 const MIN_LATENCY_SPREAD: Duration = Duration::from_millis(10);
 /// A GET costs a twelfth of a PUT.
 const READ_COPIES_PER_WRITE_COPY: usize = 2;
-/// No object is deleted sooner after its creation, except the pin of a fork that fails.
-const MAX_PROMPT_COPY_DURATION: Duration = Duration::from_secs(1);
-const MAX_LATE_COPY_COUNT: usize = 4096;
-
-/// The keys for [`Store::take_late_copies`].
-#[derive(Default)]
-pub(super) struct LateCopies {
-    keys: Mutex<BTreeSet<String>>,
-    added: Notify,
-}
-
-impl LateCopies {
-    fn record_copy(&self, key: &str, result: &Result<ETag, StoreError>, duration: Duration) {
-        let may_be_late = match result {
-            Ok(_) => duration > MAX_PROMPT_COPY_DURATION,
-            Err(error) => !matches!(error, StoreError::PreconditionFailed | StoreError::Throttled),
-        };
-        let mut keys = self.keys.lock();
-        if may_be_late && keys.len() < MAX_LATE_COPY_COUNT {
-            keys.insert(key.to_owned());
-            self.added.notify_one();
-        }
-    }
-}
 
 /// The latencies of the last small PUTs.
 #[derive(Default)]
@@ -63,10 +38,10 @@ impl RecentLatencies {
     fn has_wide_spread(&self) -> bool {
         let mut latencies = Vec::from_iter(self.0.iter().copied());
         latencies.sort_unstable();
-        latencies.len() >= MIN_SAMPLE_COUNT && {
-            let (fast, median) = (latencies[latencies.len() / 8], latencies[latencies.len() / 2]);
-            fast.min(median - fast) >= MIN_LATENCY_SPREAD
-        }
+        let Some((&fast, &median)) = latencies.get(latencies.len() / 8).zip(latencies.get(latencies.len() / 2)) else {
+            return false;
+        };
+        fast >= MIN_LATENCY_SPREAD && (latencies.len() < MIN_SAMPLE_COUNT || median - fast >= MIN_LATENCY_SPREAD)
     }
 }
 
@@ -76,12 +51,6 @@ impl Store {
         self.capabilities.key_write_interval.is_zero()
             && self.get_throttle_factor(Direction::Write) <= 1.0
             && self.recent_latencies.lock().has_wide_spread()
-    }
-
-    /// Waits for keys to which a copy was written long after its caller continued, or may still be written.
-    pub async fn take_late_copies(&self) -> BTreeSet<String> {
-        self.late_copies.added.notified().await;
-        std::mem::take(&mut self.late_copies.keys.lock())
     }
 
     /// Makes `copy_count` single attempts. They run to completion, because cancelling one would close its connection.
@@ -104,10 +73,7 @@ impl Store {
                 if !sender.is_closed() {
                     let operation = store.health.start_operation(requester, Method::Put, &key);
                     let request = store.backend.put(&key, vec![body], condition);
-                    let (sent_at, result) =
-                        (Instant::now(), store.send_request(&operation, byte_count, 0, request).await);
-                    store.late_copies.record_copy(&key, &result, sent_at.elapsed());
-                    drop(sender.try_send(result));
+                    drop(sender.try_send(store.send_request(&operation, byte_count, 0, request).await));
                 }
             });
         }

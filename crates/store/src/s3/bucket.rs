@@ -12,6 +12,7 @@ use http::{HeaderMap, Method};
 use object_store::PutPayload;
 use object_store::client::HttpRequestBody;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::sync::Semaphore;
 
 use super::http_client::MAX_DOCUMENT_SIZE;
 use super::responses::{
@@ -27,6 +28,9 @@ const QUERY_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').
 const PATH_CHARACTERS: &AsciiSet = &QUERY_CHARACTERS.remove(b'/');
 /// The most that a GET without a range reads.
 const MAX_OBJECT_SIZE: usize = 1 << 30;
+/// A full page takes milliseconds to parse, which would delay commits and limit a scan to one core.
+const MAX_INLINE_LISTING_SIZE: usize = 32 << 10;
+static LISTING_PARSERS: Semaphore = Semaphore::const_new(6);
 
 /// All keys include the store's prefix.
 pub(super) struct Bucket {
@@ -156,7 +160,13 @@ impl Bucket {
         ];
         let request = self.build_request(Method::GET, None, &parameters);
         let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
-        let listing = verify_listing(&response, query, proofs)?;
+        let listing = if response.body().len() <= MAX_INLINE_LISTING_SIZE {
+            verify_listing(&response, query, proofs)?
+        } else {
+            let (permit, query) = (LISTING_PARSERS.acquire().await, query.clone());
+            let parse = tokio::task::spawn_blocking(move || (verify_listing(&response, &query, proofs), permit).0);
+            parse.await.map_err(|error| StoreError::Unavailable(format!("cannot parse a listing: {error}")))??
+        };
         if let (Some(progress), Some(_)) = (Progress::get_current(), &listing.token) {
             progress.record_page();
         }

@@ -108,7 +108,7 @@ struct DeletedEntry {
 }
 
 /// One request for a page of a listing. All keys include the store's prefix.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct ListQuery {
     pub prefix: String,
     pub start_after: Option<String>,

@@ -5,9 +5,6 @@ use wakedisk_api::{Client, NameBatch};
 use super::Action;
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "It reads no disk, so it is much faster than `list`, but includes unfinished creations and imports."
-)]
 pub struct ListNamesArgs {
     /// Only the names that start with this text
     #[arg(long, value_name = "TEXT")]

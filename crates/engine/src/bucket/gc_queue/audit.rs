@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use wakedisk_format::keys::{self, IndexKind};
+use wakedisk_format::keys::{self, IndexKind, LabelEntry};
 use wakedisk_format::{GC_AUDIT_KEY, GcAudit, GcEntry, GcScan, encode_object};
 use wakedisk_store::{Class, WriteOutcome};
 
@@ -11,15 +11,27 @@ use super::{GcQueue, add_duration, read_object};
 
 /// The prefixes that the audit scans, each with the number of keys in one step. Only `heads/` grows with purged disks. It
 /// shows the late uploads to their tombstones, and the heads that lack an entry in the indexes.
-fn list_scanned_prefixes() -> [(&'static str, usize); 4] {
-    [(IndexKind::Live.get_prefix(), 32), (IndexKind::Deleted.get_prefix(), 8), ("pins/", 32), (keys::HEADS_PREFIX, 4)]
+fn list_scanned_prefixes() -> [(&'static str, usize); 5] {
+    [
+        (IndexKind::Live.get_prefix(), 32),
+        (IndexKind::Deleted.get_prefix(), 8),
+        ("pins/", 32),
+        (keys::LABEL_ENTRIES_PREFIX, 32),
+        (keys::HEADS_PREFIX, 4),
+    ]
 }
 
-fn parse_entry(object_key: &str) -> GcEntry {
+/// Returns the entry that examines the pin or the index entry at `object_key`.
+pub(crate) fn parse_gc_entry(object_key: &str) -> Option<GcEntry> {
     let parse_index_key = |kind: IndexKind| kind.parse_entry_key(object_key);
-    let key =
-        keys::parse_head_key(object_key).or(parse_index_key(IndexKind::Live)).or(parse_index_key(IndexKind::Deleted));
-    GcEntry { key, pin: keys::parse_pin_key(object_key), ..GcEntry::default() }
+    let key = parse_index_key(IndexKind::Live).or(parse_index_key(IndexKind::Deleted));
+    let label_entries = Vec::from_iter(LabelEntry::parse_key(object_key));
+    let entry = GcEntry { key, pin: keys::parse_pin_key(object_key), label_entries, ..GcEntry::default() };
+    (entry != GcEntry::default()).then_some(entry)
+}
+
+fn parse_audited_key(object_key: &str) -> Option<GcEntry> {
+    keys::parse_head_key(object_key).as_ref().map(GcEntry::from_key).or_else(|| parse_gc_entry(object_key))
 }
 
 impl GcQueue {
@@ -42,7 +54,7 @@ impl GcQueue {
             let page = self.store.list_page(Class::Gc.into(), prefix, scan.last_key.as_deref(), limit).await;
             let last_key = page.objects.last().map(|object| object.key.clone());
             scan.last_key = last_key.or(scan.last_key).filter(|_| page.is_truncated);
-            (scan, page.objects.iter().map(|object| parse_entry(&object.key)).collect())
+            (scan, page.objects.iter().filter_map(|object| parse_audited_key(&object.key)).collect())
         };
         let (scans, entries): (Vec<_>, Vec<_>) =
             join_all(list_scanned_prefixes().map(advance_scan)).await.into_iter().unzip();

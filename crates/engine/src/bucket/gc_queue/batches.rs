@@ -23,9 +23,11 @@ impl GcQueue {
         class: Class,
         key: GcBatchKey,
         entries: Vec<GcEntry>,
+        is_hedged: bool,
     ) -> Option<StoredBatch> {
         let (key, batch) = (key.format(), GcBatch { entries, ..GcBatch::default() });
-        let outcome = self.store.create(class.into(), &key, vec![encode_object(&key, &batch)]).await;
+        let copy_count = if is_hedged { self.hedges.choose_write_copy_count(class, &key, 0) } else { 1 };
+        let outcome = self.store.create_hedged(class.into(), &key, encode_object(&key, &batch), copy_count).await;
         // Otherwise an earlier attempt has landed, and a host has claimed the batch.
         let WriteOutcome::Written(etag) = outcome else { return None };
         Some(StoredBatch { key, entries: batch.entries, etag })

@@ -18,14 +18,17 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 use tokio::time::timeout;
+use wakedisk_format::keys::LabelEntry;
 use wakedisk_format::{DiskKey, GcBatchKey, GcEntry, Head, LogId, StoredObject, decode_object};
 use wakedisk_store::{Class, ETag, Environment, Store};
 
+pub(crate) use self::audit::parse_gc_entry;
 pub(crate) use self::batches::StoredBatch;
 use self::clock::SharedClock;
 pub(crate) use self::clock::add_duration;
 use crate::config::GcConfig;
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::HedgeBudget;
 use crate::util::reread::read_until_confirmed;
 
 pub(crate) const MAX_ENTRIES_PER_BATCH: usize = 128;
@@ -93,6 +96,7 @@ struct DeferredEntry {
 
 pub(crate) struct GcQueue {
     store: Arc<Store>,
+    hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     pub clock: SharedClock,
     pub poll_interval: Duration,
@@ -107,11 +111,17 @@ pub(crate) struct GcQueue {
 }
 
 impl GcQueue {
-    pub fn new(config: &GcConfig, store: Arc<Store>, environment: Arc<dyn Environment>) -> Arc<Self> {
+    pub fn new(
+        config: &GcConfig,
+        store: Arc<Store>,
+        hedges: Arc<HedgeBudget>,
+        environment: Arc<dyn Environment>,
+    ) -> Arc<Self> {
         let poll_interval = MIN_POLL_INTERVAL.max(config.pass_interval / POLLS_PER_PASS);
         Arc::new(Self {
             clock: SharedClock::new(store.clone(), environment.clone(), poll_interval),
             store,
+            hedges,
             environment,
             poll_interval,
             pass_interval: config.pass_interval,
@@ -135,15 +145,16 @@ impl GcQueue {
             key,
             work: find_swap_work(old, new).filter(|_| class != Class::Gc),
             epoch: new.epoch,
+            is_hedged: !new.state.is_name_free(),
         }
     }
 
     /// Stores `entry` as work that this host is about to do, and that any other does if the batch stays.
-    pub async fn store_intent(&self, entry: GcEntry) -> Option<StoredBatch> {
+    pub async fn store_intent(&self, entry: GcEntry, is_hedged: bool) -> Option<StoredBatch> {
         let delay = self.poll_interval.saturating_add(self.request_delay).saturating_mul(2);
         let due_at = add_duration(self.clock.get_reading().await.get_time(), delay);
         let key = GcBatchKey { due_at, nonce: self.environment.generate_random(), recipient: None };
-        self.create_batch(Class::Control, key, vec![entry]).await
+        self.create_batch(Class::Control, key, vec![entry], is_hedged).await
     }
 
     /// Has this host examine the disk soon. `epoch` is that of [`GcEntry`].
@@ -174,6 +185,13 @@ impl GcQueue {
     /// Has any host examine the disks that are left without a holder by the recovery of `log_id`.
     pub fn defer_recovered_log(&self, log_id: LogId) {
         self.defer_entry(GcEntry { recovered_log: Some(log_id), ..GcEntry::default() }, self.pass_interval);
+    }
+
+    /// Has any host remove those of `label_entries` that their head no longer needs.
+    pub fn defer_label_entries(&self, label_entries: Vec<LabelEntry>) {
+        if !label_entries.is_empty() {
+            self.defer_entry(GcEntry { label_entries, ..GcEntry::default() }, Duration::ZERO);
+        }
     }
 
     /// Has any host process `entry` after `delay`. It is stored within `GcConfig::awake_interval`.
@@ -223,7 +241,7 @@ impl GcQueue {
         for (&(due_at, recipient), entries) in &groups {
             for entries in entries.chunks(MAX_ENTRIES_PER_BATCH) {
                 let key = GcBatchKey { due_at, nonce: self.environment.generate_random(), recipient };
-                writes.push(self.create_batch(Class::Gc, key, entries.to_vec()));
+                writes.push(self.create_batch(Class::Gc, key, entries.to_vec(), false));
             }
         }
         stream::iter(writes).buffer_unordered(CONCURRENT_BATCH_COUNT).count().await;
@@ -236,15 +254,21 @@ pub(crate) struct SwapRecorder<'a> {
     key: &'a DiskKey,
     work: Option<SwapWork>,
     epoch: u64,
+    /// The swap is hedged, so a single PUT of the entry would usually finish last.
+    is_hedged: bool,
 }
 
 impl SwapRecorder<'_> {
     /// Enqueues the work whatever the outcome, because a swap that reports a conflict may have taken effect. Only a
     /// deletion sends a request, concurrently with `swap`. Rule `EnqueueBeforeAcknowledging`.
     pub async fn run_swap<T>(self, swap: impl Future<Output = T>) -> T {
-        let Self { queue, key, work, epoch } = self;
+        let Self { queue, key, work, epoch, is_hedged } = self;
         let mut intent = pin!(maybe_done(Box::pin(async {
-            if work == Some(SwapWork::Deletion) { queue.store_intent(GcEntry::from_key(key)).await } else { None }
+            if work == Some(SwapWork::Deletion) {
+                queue.store_intent(GcEntry::from_key(key), is_hedged).await
+            } else {
+                None
+            }
         })));
         let mut swap = pin!(swap);
         let output = match select(swap.as_mut(), intent.as_mut()).await {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, IndexKind};
+use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry};
 use wakedisk_format::{DiskKey, DiskName, DiskState};
 use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 
@@ -109,7 +109,13 @@ impl HeadIndex {
                 writer.write_holder_entry(requester, holder, &row.key.name).await;
             }
         };
-        futures::join!(write_head_entry, write_holder_entry);
+        let write_label_entry =
+            async |entry: LabelEntry| writer.write_object(requester, &entry.format_key(), false).await;
+        let write_label_entries = async {
+            join_all(self.find_missing_label_entries(requester, stored).await.into_iter().map(&write_label_entry))
+                .await;
+        };
+        futures::join!(write_head_entry, write_holder_entry, write_label_entries);
     }
 
     /// Returns the prefix of an index that lacks an entry of `stored`, which the caller has read after `row`. That is no
@@ -127,6 +133,9 @@ impl HeadIndex {
             && self.store.get(requester, &kind.format_entry_key(&row.key), None).await.is_none()
         {
             return Some(kind.get_prefix());
+        }
+        if !is_optional && !self.find_missing_label_entries(requester, stored).await.is_empty() {
+            return Some(LABEL_ENTRIES_PREFIX);
         }
         let holder = get_responsible_holder(&stored.head)?;
         if self.has_holder_entry(requester, holder, &row.key.name).await {

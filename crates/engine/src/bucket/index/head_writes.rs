@@ -1,11 +1,14 @@
 //! The entries that must precede a version of a head. [`crate::bucket::HeadStore`] calls this for every write.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use wakedisk_format::keys::IndexKind;
-use wakedisk_format::{DiskState, Head};
+use futures::future::join_all;
+use wakedisk_format::keys::{IndexKind, LabelEntry};
+use wakedisk_format::{DiskState, Head, Labels};
 use wakedisk_store::Requester;
 
+use super::labels::{build_label_entries, get_label_entries};
 use crate::bucket::{FormatStage, IndexWriter, StoredHead};
 
 /// Returns the index that must have the entry of `head`. A reservation has none in the round trip after its creation.
@@ -18,36 +21,63 @@ pub(super) fn get_required_index(head: &Head) -> Option<IndexKind> {
 }
 
 impl IndexWriter {
+    fn start_entry_write(self: &Arc<Self>, requester: Requester, stored: &mut StoredHead, object_key: String) {
+        stored.entry_writes.insert(object_key.clone(), self.start_write(requester, object_key, true));
+    }
+
+    /// Returns once `object_keys`, which are entries of `stored`, are written.
+    async fn ensure_entries(
+        &self,
+        requester: Requester,
+        stored: &StoredHead,
+        object_keys: impl Iterator<Item = String>,
+    ) {
+        let ensure_entry = async |object_key: String| match stored.entry_writes.get(&object_key) {
+            Some(write) => write.clone().await,
+            None => self.write_object(requester, &object_key, false).await,
+        };
+        join_all(object_keys.map(&ensure_entry)).await;
+    }
+
     /// Adds the entry of `stored`, which has just been created. A reservation only has to await it before its commit.
     pub async fn record_creation(self: &Arc<Self>, requester: Requester, stored: &mut StoredHead) {
         if stored.head.state == DiskState::Creating {
-            stored.entry_write = Some(self.start_write(requester, IndexKind::Live.format_entry_key(&stored.key), true));
+            self.start_entry_write(requester, stored, IndexKind::Live.format_entry_key(&stored.key));
             // GC finds the packs of an abandoned import through its entry.
             if stored.head.reservation.is_none() {
-                self.ensure_live_entry(requester, stored).await;
+                self.ensure_live_entries(requester, stored).await;
             }
         }
     }
 
-    /// Returns once the index of live heads has `stored`.
-    pub async fn ensure_live_entry(&self, requester: Requester, stored: &StoredHead) {
-        match &stored.entry_write {
-            Some(write) => write.clone().await,
-            None => self.write_entry(requester, IndexKind::Live, &stored.key).await,
+    /// Starts writing the entries that the next swap of `reservation` needs to set `labels`.
+    pub fn prepare_labels(self: &Arc<Self>, requester: Requester, reservation: &mut StoredHead, labels: &Labels) {
+        for entry in build_label_entries(&reservation.key, labels, reservation.head.swap_count + 1) {
+            self.start_entry_write(requester, reservation, entry.format_key());
         }
     }
 
-    /// Returns once the indexes have the entries that `head` needs to replace `current`. Rules `IndexBeforeCommit` and
-    /// `IndexBeforeDelete`.
+    /// Returns once the indexes of live heads and of labels have `stored`.
+    pub async fn ensure_live_entries(&self, requester: Requester, stored: &StoredHead) {
+        let label_entries = get_label_entries(&stored.key, &stored.head);
+        let object_keys = label_entries.iter().map(LabelEntry::format_key);
+        self.ensure_entries(requester, stored, object_keys.chain([IndexKind::Live.format_entry_key(&stored.key)]))
+            .await;
+    }
+
+    /// Returns once the indexes have the entries that `head` needs to replace `current`. Rules `IndexBeforeCommit`,
+    /// `IndexBeforeLabel` and `IndexBeforeDelete`.
     pub async fn prepare_swap(&self, requester: Requester, current: &StoredHead, head: &Head) {
-        let previous = &current.head;
+        let (key, previous) = (&current.key, &current.head);
         // A host of release 0.4.0 that starts after the finalization writes no entries.
         let is_unindexed = !current.is_format_5 && self.gate.get_known_stage() == FormatStage::Finalized;
         if !head.state.is_name_free() {
-            if is_unindexed || (previous.state, head.state) == (DiskState::Creating, DiskState::Live) {
-                self.ensure_live_entry(requester, current).await;
-            }
-            return;
+            let is_commit = (previous.state, head.state) == (DiskState::Creating, DiskState::Live);
+            let live_key = (is_unindexed || is_commit).then(|| IndexKind::Live.format_entry_key(key));
+            let is_relabelled = is_unindexed || head.label_version != previous.label_version;
+            let label_entries = if is_relabelled { get_label_entries(key, head) } else { BTreeSet::new() };
+            let object_keys = label_entries.iter().map(LabelEntry::format_key).chain(live_key);
+            return self.ensure_entries(requester, current, object_keys).await;
         }
         // GC removes the entry of a tombstone that has a successor and no packs.
         let is_released = previous.successor.is_some() && head.successor.is_none();
@@ -56,8 +86,16 @@ impl IndexWriter {
                 self.write_entry(requester, IndexKind::Deleted, &current.key).await;
             }
         };
-        // Otherwise that PUT could arrive after GC has removed the entries.
-        let finish_live_entry = futures::future::OptionFuture::from(current.entry_write.clone());
-        futures::join!(write_deleted_entry, finish_live_entry);
+        // Otherwise those PUTs could arrive after GC has removed the entries.
+        futures::join!(write_deleted_entry, join_all(current.entry_writes.values().cloned()));
+    }
+}
+
+impl StoredHead {
+    /// Returns the label entries that may be obsolete once an attempt to replace this version by `head` has left `result`.
+    pub(in crate::bucket) fn find_unused_label_entries(&self, head: &Head, result: &Head) -> Vec<LabelEntry> {
+        let mut entries = &get_label_entries(&self.key, &self.head) | &get_label_entries(&self.key, head);
+        entries.extend(self.entry_writes.keys().filter_map(|object_key| LabelEntry::parse_key(object_key)));
+        Vec::from_iter(&entries - &get_label_entries(&self.key, result))
     }
 }

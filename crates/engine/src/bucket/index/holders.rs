@@ -6,12 +6,15 @@ use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, HolderEntry};
 use wakedisk_format::{DiskName, Holder, LogId};
 use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
 
-use super::{HeadIndex, list_entries};
+use super::{HeadIndex, NamePage, list_entries};
 use crate::bucket::{KeyGroup, Precondition, RetiredEntry};
 use crate::pacing::gc_rate::GcPriority;
 
 /// The entries that one request removes. Each is validated by a read of its head.
 const MAX_REMOVAL_BATCH_SIZE: usize = 128;
+/// The keys that all hosts together contribute to a page, whose end is that of the host with the lowest names.
+const HELD_KEYS_PER_PAGE: usize = 4000;
+const MIN_HELD_KEYS_PER_HOST: usize = 32;
 
 impl HeadIndex {
     /// Returns the first entries of `host_name` whose disk names start with `name_prefix` and follow `after`, and whether
@@ -22,10 +25,63 @@ impl HeadIndex {
         host_name: &str,
         name_prefix: &str,
         after: Option<&DiskName>,
+        limit: usize,
     ) -> (Vec<HolderEntry>, bool) {
         let host_prefix = HolderEntry::format_host_prefix(host_name);
         let start = (&*format!("{host_prefix}{name_prefix}"), after.map(|name| format!("{host_prefix}{name}/~")));
-        list_entries(&self.store, requester, start, MAX_KEYS_PER_REQUEST, HolderEntry::parse_key).await
+        list_entries(&self.store, requester, start, limit, HolderEntry::parse_key).await
+    }
+
+    /// Returns the first disks after the name `after` that start with `name_prefix`, and that any host has an entry for.
+    /// `list_probable_hosts` only lets the hosts be listed concurrently: the keys between theirs are searched for others.
+    pub async fn list_held_names(
+        &self,
+        requester: Requester,
+        name_prefix: &str,
+        after: Option<&DiskName>,
+        list_probable_hosts: impl Future<Output = Vec<String>>,
+    ) -> NamePage {
+        let mut host_names = list_probable_hosts.await;
+        host_names.sort_by_cached_key(|host_name| HolderEntry::format_host_prefix(host_name));
+        host_names.dedup();
+        let limit = (HELD_KEYS_PER_PAGE / host_names.len().max(1)).max(MIN_HELD_KEYS_PER_HOST);
+        let list_host = async |host_name: &str| {
+            let (entries, is_truncated) = self.list_host_page(requester, host_name, name_prefix, after, limit).await;
+            NamePage::new(entries.into_iter().map(|entry| entry.disk_name).collect(), is_truncated)
+        };
+        let list_other_hosts = async |index: usize| {
+            let (previous, next) =
+                (index.checked_sub(1).map(|index| host_names[index].as_str()), host_names.get(index));
+            let other_names = self.find_hosts_between(requester, previous, next.map(String::as_str)).await;
+            join_all(other_names.iter().map(|host_name| list_host(host_name))).await
+        };
+        let (pages, other_pages) = futures::join!(
+            join_all(host_names.iter().map(|host_name| list_host(host_name))),
+            join_all((0..=host_names.len()).map(&list_other_hosts))
+        );
+        NamePage::unite(pages.into_iter().chain(other_pages.into_iter().flatten()).collect())
+    }
+
+    /// Returns the hosts that have an entry, between the exclusive bounds `start` and `end`. Each takes at most one LIST.
+    async fn find_hosts_between(&self, requester: Requester, start: Option<&str>, end: Option<&str>) -> Vec<String> {
+        let (mut host_names, end_prefix) = (Vec::<String>::new(), end.map(HolderEntry::format_host_prefix));
+        let is_inside = |host_name: &String| {
+            end_prefix.as_ref().is_none_or(|end| HolderEntry::format_host_prefix(host_name) < *end)
+        };
+        loop {
+            let last_name = host_names.last().map(String::as_str).or(start);
+            let position =
+                (HOLDER_ENTRIES_PREFIX, last_name.map(|host_name| HolderEntry::format_host_prefix(host_name) + "~"));
+            let limit = if host_names.is_empty() { 1 } else { MAX_KEYS_PER_REQUEST };
+            let (entries, is_truncated) =
+                list_entries(&self.store, requester, position, limit, HolderEntry::parse_key).await;
+            let is_last = !is_truncated || entries.last().is_none_or(|entry| !is_inside(&entry.host_name));
+            host_names.extend(entries.into_iter().map(|entry| entry.host_name).filter(is_inside));
+            host_names.dedup();
+            if is_last {
+                return host_names;
+            }
+        }
     }
 
     /// Returns the first entries after `after`, of `host_name` or else of all hosts, and whether more may follow them.

@@ -5,18 +5,18 @@
 mod audit;
 mod head_writes;
 mod holders;
+mod labels;
+mod name_page;
 
 use std::sync::Arc;
 
-use wakedisk_format::DiskKey;
 use wakedisk_format::keys::IndexKind;
-use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
+use wakedisk_store::{ListPage, Requester, Store};
 
 pub(crate) use self::audit::AuditedKey;
 use self::head_writes::get_required_index;
-use super::{
-    DeleteError, Deleter, FormatGate, FormatStage, HeadStore, IndexPage, KeyGroup, KeyRange, StoredHead, compare_keys,
-};
+pub(crate) use self::name_page::NamePage;
+use super::{DeleteError, Deleter, FormatGate, FormatStage, HeadStore, IndexPage, KeyGroup, KeyRange, StoredHead};
 use crate::pacing::gc_rate::GcPriority;
 use crate::util::reread::read_until_confirmed;
 
@@ -92,22 +92,6 @@ impl HeadIndex {
         let (heads, next_after) = self.heads.list_range(requester, range).await;
         let keys = heads.into_iter().filter(|listed| !listed.is_final_tombstone).map(|listed| listed.key).collect();
         IndexPage { keys, next_after }
-    }
-
-    /// Returns the first heads in `range` that may be live, and those of them that may have been deleted.
-    pub async fn list_undeleted_page(&self, requester: Requester, range: KeyRange) -> (IndexPage, Vec<DiskKey>) {
-        if !self.is_complete() {
-            let page = self.list_page(requester, IndexKind::Live, &range, MAX_KEYS_PER_REQUEST).await;
-            return (page.clone(), page.keys);
-        }
-        // GC removes both entries at once. In the other order, that could leave a purged disk in only the first listing.
-        let deleted = self.list_entry_page(requester, IndexKind::Deleted, &range, MAX_KEYS_PER_REQUEST).await;
-        let range = KeyRange { until: deleted.next_after.clone().or(range.until), ..range };
-        let mut page = self.list_entry_page(requester, IndexKind::Live, &range, MAX_KEYS_PER_REQUEST).await;
-        page.next_after = page.next_after.or(deleted.next_after);
-        let is_listed = |key: &DiskKey| page.keys.binary_search_by(|other| compare_keys(other, key)).is_ok();
-        let uncertain_keys = deleted.keys.into_iter().filter(is_listed).collect();
-        (page, uncertain_keys)
     }
 
     /// Like [`Self::list_page`], but lists the entries even if some may be missing.

@@ -2,18 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
 use rustc_hash::FxBuildHasher;
-use wakedisk_format::{DiskKey, DiskState};
+use wakedisk_format::{DiskName, DiskState};
 
 use super::REQUESTER;
-use crate::bucket::{HeadStore, StoredHead, compare_keys};
+use crate::bucket::{HeadStore, StoredHead};
 
 const CAPACITY: usize = 100_000;
-/// Where tombstones leave fewer live heads in a LIST, they are read instead.
-const MIN_HEADS_PER_LIST: usize = 32;
 
-pub(super) struct HeadCache(quick_cache::sync::Cache<DiskKey, StoredHead, quick_cache::UnitWeighter, FxBuildHasher>);
+pub(super) struct HeadCache(quick_cache::sync::Cache<DiskName, StoredHead, quick_cache::UnitWeighter, FxBuildHasher>);
 
 impl HeadCache {
     pub fn new() -> Self {
@@ -23,27 +20,21 @@ impl HeadCache {
 
     pub fn insert_head(&self, stored: &StoredHead) {
         if stored.head.state == DiskState::Live {
-            self.0.insert(stored.key.clone(), stored.clone());
+            self.0.insert(stored.key.name.clone(), stored.clone());
         }
     }
 
-    /// Returns cached heads that a new listing shows to be current. `keys` are in the order of listings.
-    pub async fn find_current_heads(&self, heads: &HeadStore, keys: &[DiskKey]) -> BTreeMap<DiskKey, StoredHead> {
-        let cached = Vec::from_iter(keys.iter().filter_map(|key| self.0.get(key)));
-        if 2 * cached.len() <= keys.len() {
+    /// Returns cached heads that a new listing shows to be current. `names` are in the order of listings.
+    pub async fn find_current_heads(&self, heads: &HeadStore, names: &[&DiskName]) -> BTreeMap<DiskName, StoredHead> {
+        let cached = Vec::from_iter(names.iter().filter_map(|name| self.0.get(*name)));
+        if 2 * cached.len() <= names.len() {
             return BTreeMap::new();
         }
-        let mut etags = heads.list_etags(REQUESTER, &cached[0].key.name).await;
-        let is_covered =
-            |stored: &StoredHead| etags.last().is_some_and(|(last, _)| compare_keys(&stored.key, last).is_le());
-        let covered_count = cached.partition_point(is_covered);
-        if covered_count >= MIN_HEADS_PER_LIST {
-            // The listings overlap, since the share of tombstones varies.
-            let starts = cached[covered_count..].iter().step_by(covered_count * 7 / 8);
-            etags.extend(join_all(starts.map(|start| heads.list_etags(REQUESTER, &start.key.name))).await.concat());
-        }
-        let etags = BTreeMap::from_iter(etags);
-        let current = cached.into_iter().filter(|stored| etags.get(&stored.key) == Some(&stored.etag));
-        current.map(|stored| (stored.key.clone(), stored)).collect()
+        let cached_keys = Vec::from_iter(cached.iter().map(|stored| &stored.key));
+        let listed = heads.list_selected_heads(REQUESTER, &cached_keys).await;
+        let current = cached
+            .into_iter()
+            .filter(|stored| listed.get(&stored.key).is_some_and(|listed| listed.etag == stored.etag));
+        current.map(|stored| (stored.key.name.clone(), stored)).collect()
     }
 }

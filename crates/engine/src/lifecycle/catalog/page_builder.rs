@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::time::Instant;
-use wakedisk_format::keys::IndexKind;
+use wakedisk_format::keys::{IndexKind, LabelEntry};
 use wakedisk_format::{DiskKey, DiskName, DiskState};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::{Catalog, DescriptorReads, DiskFilter, DiskPage, REQUESTER, skip_damaged};
-use crate::bucket::{KeyRange, StoredHead, get_last_key};
+use crate::bucket::{KeyRange, NamePage, StoredHead, get_last_key};
 use crate::disk::DiskInfo;
 use crate::error::Result;
 
@@ -76,7 +76,10 @@ impl<'a> PageBuilder<'a> {
                 Some(heads.commit_if_linked(REQUESTER, stored).await?)
             }
             Candidate::Cached(stored) => Some((**stored).clone()),
-            Candidate::Name(name) => heads.read_newest_head(REQUESTER, name).await?,
+            Candidate::Name(name) => heads
+                .read_newest_head(REQUESTER, name)
+                .await?
+                .inspect(|stored| self.catalog.head_cache.insert_head(stored)),
         };
         match stored.filter(|stored: &StoredHead| stored.head.state == DiskState::Live) {
             Some(stored) => self.catalog.describe_head(stored, &self.reads).await,
@@ -96,6 +99,56 @@ impl<'a> PageBuilder<'a> {
         Ok(())
     }
 
+    /// Like [`Self::add_disks`], but saves the reads of the heads that have not changed since an earlier listing.
+    async fn add_mostly_cached_disks(&mut self, mut candidates: Vec<Candidate>) -> Result<()> {
+        let mut names = Vec::from_iter(candidates.iter().map(Candidate::get_name));
+        names.dedup();
+        let mut cached = self.catalog.head_cache.find_current_heads(&self.catalog.heads, &names).await;
+        for candidate in &mut candidates {
+            let is_same_head = |stored: &StoredHead| !matches!(&*candidate, Candidate::Key(key) if *key != stored.key);
+            if cached.get(candidate.get_name()).is_some_and(is_same_head)
+                && let Some(stored) = cached.remove(candidate.get_name())
+            {
+                *candidate = Candidate::Cached(stored.into());
+            }
+        }
+        self.add_disks(candidates).await
+    }
+
+    /// Like [`Self::add_disks_in_order`]. Lists each index that the filter allows, and reads the heads that all of them have,
+    /// up to the position at which the sparsest one's page ends.
+    pub async fn add_disks_of_sparsest_index(&mut self, after: Option<&DiskName>) -> Result<Option<DiskName>> {
+        if self.filter.labels.is_empty() && !self.filter.is_held {
+            return self.add_disks_in_order(after).await;
+        }
+        let (index, name_prefix) = (&self.catalog.index, self.filter.name_prefix);
+        let list_label = async |(key, value): &(String, String)| {
+            index.list_label_page(REQUESTER, LabelEntry::hash_label(key, value), name_prefix, after).await
+        };
+        let list_held_disks = self.filter.is_held.then(|| self.list_held_names(after));
+        let (label_pages, held_page) =
+            futures::join!(join_all(self.filter.labels.iter().map(&list_label)), OptionFuture::from(list_held_disks));
+        let page = NamePage::intersect(label_pages.into_iter().chain(held_page).collect());
+        let (mut next_after, mut names) = (page.next_after, page.names);
+        let batch_size = self.limit.max(MIN_HEADS_PER_BATCH);
+        if names.len() > batch_size {
+            names.truncate(batch_size);
+            next_after = names.last().cloned();
+        }
+        self.add_mostly_cached_disks(names.into_iter().map(Candidate::Name).collect()).await.map(|()| next_after)
+    }
+
+    /// Lists the first disks after `after` that any host has an entry for.
+    async fn list_held_names(&self, after: Option<&DiskName>) -> NamePage {
+        let list_running_hosts = async {
+            let log_ids = self.catalog.descriptors.list_logs(REQUESTER.class).await;
+            let logs =
+                join_all(log_ids.into_iter().map(|log_id| self.catalog.read_descriptor(log_id, &self.reads))).await;
+            logs.into_iter().flatten().map(|log| log.descriptor.host_name).collect()
+        };
+        self.catalog.index.list_held_names(REQUESTER, self.filter.name_prefix, after, list_running_hosts).await
+    }
+
     /// Adds the first disks after the name `after`. Returns the argument of [`Self::finish`].
     pub async fn add_disks_in_order(&mut self, after: Option<&DiskName>) -> Result<Option<DiskName>> {
         let mut range = KeyRange { after: after.map(get_last_key), ..KeyRange::from_prefix(self.filter.name_prefix) };
@@ -107,12 +160,7 @@ impl<'a> PageBuilder<'a> {
                 if self.disks.len() >= self.limit {
                     return Ok(Some(self.disks[self.limit - 1].name.clone()));
                 }
-                let mut cached = self.catalog.head_cache.find_current_heads(&self.catalog.heads, batch).await;
-                let select_candidate = |key: &DiskKey| match cached.remove(key) {
-                    Some(stored) => Candidate::Cached(stored.into()),
-                    None => Candidate::Key(key.clone()),
-                };
-                self.add_disks(batch.iter().map(select_candidate).collect()).await?;
+                self.add_mostly_cached_disks(batch.iter().cloned().map(Candidate::Key).collect()).await?;
             }
             let Some(DiskKey { name, .. }) = page.next_after else { return Ok(None) };
             // A live head is the last incarnation of its name. After any other, the listing may have ended within the name.
@@ -134,8 +182,9 @@ impl<'a> PageBuilder<'a> {
         let (mut entries, mut next_after) = (Vec::new(), after.cloned());
         for _ in 0..MAX_LISTS_PER_PAGE {
             let (index, name_prefix) = (&self.catalog.index, self.filter.name_prefix);
-            let (page, is_truncated) =
-                index.list_host_page(REQUESTER, host_name, name_prefix, next_after.as_ref()).await;
+            let (page, is_truncated) = index
+                .list_host_page(REQUESTER, host_name, name_prefix, next_after.as_ref(), MAX_KEYS_PER_REQUEST)
+                .await;
             next_after = page.last().filter(|_| is_truncated).map(|entry| entry.disk_name.clone());
             entries.extend(page);
             if next_after.is_none() {

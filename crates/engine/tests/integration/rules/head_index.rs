@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use wakedisk_engine::FsckOptions;
+use wakedisk_engine::{EngineConfig, FsckOptions};
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{DiskKey, DiskState, Head, keys};
 use wakedisk_store::StoreError;
@@ -150,6 +150,83 @@ async fn late_removal_does_not_hide_the_next_disk_of_that_name() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn names_omit_a_deleted_head_whose_entry_a_late_put_has_created_again() {
+    // With many disks, a listing of the heads replaces their reads.
+    for other_count in [0, 100] {
+        let (cluster, delay) = (Cluster::default(), Duration::from_secs(3600));
+        let host = cluster.start_host().await;
+        set_script(&host, [Box::new(move |request| LIVE_PUT(request).then_some(Fault::Duplicate(delay)))]);
+        for name in ["purged", "moved"] {
+            host.create_filled_disk(name, 1).await;
+        }
+        host.connection.clear_interceptor();
+        host.delete_disk("purged").await;
+        host.engine.soft_delete_disk(&parse_name("moved")).await.unwrap();
+        host.engine.undelete_disk(&parse_name("moved"), None, &parse_name("undeleted")).await.unwrap();
+        let mut expected = Vec::from_iter((0..other_count).map(|index| format!("disk-{index:03}")));
+        for name in &expected {
+            host.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap();
+        }
+        expected.push("undeleted".to_owned());
+        host.collect_garbage().await;
+        assert_eq!(list_entries(&cluster).len(), expected.len());
+        tokio::time::sleep(delay).await;
+        assert_eq!(list_entries(&cluster).len(), expected.len() + 2);
+        let requests = host.record_requests();
+        assert_eq!(scan_names(&host).await, expected);
+        let requests = Vec::from_iter(requests.lock().drain(..).filter(|(_, key)| !key.starts_with("logs/")));
+        assert_eq!(requests.len(), 4, "requests={requests:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collects_the_entries_and_the_pin_that_a_failed_put_creates_ten_minutes_later() {
+    for prefix in ["live/", "deleted/", "pins/", "packs/"] {
+        let cluster = Cluster::default();
+        let configure =
+            |config: &mut EngineConfig| (config.gc.is_enabled, config.gc.audit_interval) = (true, Duration::MAX);
+        let host = cluster.start_configured_host(configure).await;
+        let image = host.create_filled_disk("parent", 1).await;
+        host.create_snapshot("parent", "base").await;
+        let expected = cluster.store.list_keys(prefix);
+        host.inject_fault(Method::Put, prefix, 0, Fault::FailThenApply(Duration::from_secs(600)));
+        host.create_fork("fork", "parent", "base").await;
+        host.update_disk("fork", &image, 0..1).await;
+        host.delete_disk("fork").await;
+        sleep_seconds(590).await;
+        assert_eq!(cluster.store.list_keys(prefix), expected);
+        sleep_seconds(1500).await;
+        assert_eq!(cluster.store.list_keys(prefix), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requested_pass_finds_the_late_objects_of_a_finished_head() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.index.page_snapshot_count = 2).await;
+    let image = host.create_filled_disk("parent", 1).await;
+    host.create_snapshot("parent", "base").await;
+    let prefixes = ["packs/", "pins/", "snapshots/"];
+    let expected = prefixes.map(|prefix| cluster.store.list_keys(prefix));
+    host.create_fork("fork", "parent", "base").await;
+    host.update_disk("fork", &image, 0..1).await;
+    for index in 0..4 {
+        host.create_snapshot("fork", &format!("snapshot-{index}")).await;
+    }
+    let read_objects =
+        |prefix| cluster.store.list_keys(prefix).into_iter().map(|key| (cluster.store.get_object(&key), key));
+    let late_objects = prefixes.map(|prefix| Vec::from_iter(read_objects(prefix)));
+    host.delete_disk("fork").await;
+    host.collect_garbage().await;
+    for objects in late_objects {
+        objects.into_iter().for_each(|(body, key)| cluster.store.set_object(&key, body));
+        assert_ne!(prefixes.map(|prefix| cluster.store.list_keys(prefix)), expected);
+        host.collect_garbage().await;
+        assert_eq!(prefixes.map(|prefix| cluster.store.list_keys(prefix)), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn removes_the_entries_of_purged_disks_and_unfinished_creations() {
     let cluster = Cluster::default();
     let (host, creator) = (cluster.start_collecting_host().await, cluster.start_host().await);
@@ -189,8 +266,11 @@ async fn cost_of_listings_is_independent_of_purged_names() {
     let requests = host.record_requests();
     let count_requests = || requests.lock().drain(..).filter(|(_, key)| !key.starts_with("logs/")).count();
     assert_eq!((list_disks(&host).await, count_requests()), (expected.map(String::from).into(), 4));
-    assert_eq!((scan_names(&host).await, count_requests()), (expected.map(String::from).into(), 2));
+    assert_eq!((scan_names(&host).await, count_requests()), (expected.map(String::from).into(), 4));
     assert_eq!((list_deleted_disks(&host).await, count_requests()), (Vec::new(), 1));
+    host.collect_garbage().await;
+    assert!(requests.lock().iter().all(|(method, key)| *method != Method::List || !key.starts_with("heads/")));
+    assert!(count_requests() < 50);
 }
 
 #[tokio::test(start_paused = true)]

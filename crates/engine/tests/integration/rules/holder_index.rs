@@ -20,7 +20,7 @@ pub async fn list_disks_of(host: &Host, host_name: &str) -> Vec<String> {
         let holder_name = info.holder.as_ref().map(|holder| &holder.host_name);
         holder_name.or(last.map(|last| &last.holder.host_name)).is_some_and(|name| name == host_name)
     };
-    let filter = DiskFilter { name_prefix: "", host_name: Some(host_name), predicate: Some(&is_selected) };
+    let filter = DiskFilter { host_name: Some(host_name), predicate: Some(&is_selected), ..DiskFilter::default() };
     let page = host.engine.catalog.find_disks(filter, None, 1000).await.unwrap();
     page.disks.iter().map(|disk| disk.name.to_string()).collect()
 }
