@@ -20,7 +20,7 @@ mod memory;
 mod merge;
 mod operation;
 mod populate;
-mod reconnect;
+pub mod reconnect;
 mod relay;
 pub mod report;
 mod run;
@@ -73,6 +73,8 @@ enum Benchmark {
     Fleet(Box<fleet::FleetArgs>),
     /// The pause of busy guests while their host's process is replaced
     Upgrade(Box<upgrade::UpgradeArgs>),
+    /// The pause of busy guests whose host's process is killed and started again
+    Crash(Box<upgrade::UpgradeArgs>),
     /// Collection of a backlog of dead objects, beside flushes, forks, wakes and host kills
     Gc(Box<gc::GcArgs>),
     /// Stored bytes and write amplification under sustained overwrites
@@ -119,7 +121,8 @@ pub async fn run(args: BenchArgs) -> Result<()> {
         Benchmark::Takeover(args) => takeover::run(*args).await?,
         Benchmark::ZoneLoss(args) => zone_loss::run(*args).await?,
         Benchmark::Fleet(args) => fleet::run(*args).await?,
-        Benchmark::Upgrade(args) => upgrade::run(*args).await?,
+        Benchmark::Upgrade(args) => upgrade::run(*args, upgrade::Replacement::Upgrade).await?,
+        Benchmark::Crash(args) => upgrade::run(*args, upgrade::Replacement::Crash).await?,
         Benchmark::Gc(args) => gc::run(*args).await?,
         Benchmark::Compaction(args) => compaction::run(*args).await?,
         Benchmark::Fork(args) => fork::run(*args).await?,

@@ -1,12 +1,14 @@
 //! The block device interface between the engine and the guest protocols.
 
 mod faulty;
+mod guest_scope;
 mod memory;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use faulty::FaultyDevice;
+pub use guest_scope::GuestScope;
 pub use memory::MemoryDevice;
 
 /// The unit in which data is tracked. Smaller or unaligned writes work, but read the rest of their block first.
@@ -90,6 +92,11 @@ pub trait BlockDevice: Send + Sync + 'static {
 
     /// Reports that the guest's protocol state is lost, so that no later server may let it continue.
     async fn abandon_guest(&self) {}
+
+    /// Returns the scope in which a server handles the input of this device's guest.
+    fn get_guest_scope(&self) -> GuestScope {
+        GuestScope::default()
+    }
 }
 
 /// Checks that `length` bytes at `offset` lie within a device of `size` bytes.

@@ -4,7 +4,8 @@
 //!
 //! Neither records nor data are trusted: a block is a hit only if its checksum, which covers its key, verifies under a
 //! known secret. Each process has its own secret. A header holds the secrets of processes that ended no later than its
-//! [`StoreVersion`], so even a stale header never validates a block that was cached after that version.
+//! [`StoreVersion`], so even a stale header never validates a block that was cached after that version. The exception is
+//! the header that a process saves while it runs, in case it crashes: the engine accepts that only where keys are unique.
 
 use std::io::IoSlice;
 use std::ops::Range;

@@ -124,10 +124,27 @@ impl Host {
         }
     }
 
-    /// Kills the host and deletes its cache, as the loss of its machine would.
-    pub fn destroy(&self) -> Result<()> {
+    /// Lists the write journals, and the saved headers that stand for some after a graceful stop.
+    pub fn list_journals(&self) -> Vec<PathBuf> {
+        let directories = [self.get_socket_directory().join("journals"), self.get_socket_directory()];
+        let paths = directories.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        paths
+            .filter(|path| path.extension().is_some_and(|extension| extension == "journal" || extension == "resume"))
+            .collect()
+    }
+
+    /// Kills the host and deletes its write journals, as a reboot of its machine would.
+    pub fn power_off(&self) {
         self.kill();
         self.unmount_files();
+        // A failure means that the directory is not in `/dev/shm`, or that the file is gone.
+        let _ = fs::read_link(self.get_socket_directory().join("journals")).and_then(fs::remove_dir_all);
+        self.list_journals().into_iter().for_each(|path| drop(fs::remove_file(path)));
+    }
+
+    /// Also deletes its cache, as the loss of its machine would.
+    pub fn destroy(&self) -> Result<()> {
+        self.power_off();
         self.wipe_cache()
     }
 

@@ -222,8 +222,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         for host in self.hosts.get_mut() {
-            host.kill();
-            host.unmount_files();
+            host.power_off();
             if std::thread::panicking() {
                 eprintln!("--- end of the log of {} ---\n{}", host.name(), host.get_process().read_log_tail());
             }

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use wakedisk_cache::Cache;
-use wakedisk_format::LogId;
+use wakedisk_format::{DiskName, LogId};
+use wakedisk_journal::WriteJournal;
 use wakedisk_log_protocol::LogServerConnector;
 use wakedisk_store::{Backend, Capabilities, Class, ETag, Environment, Method, Store, probe_store};
 
@@ -23,11 +24,11 @@ use crate::bucket::{
     LogServers, LogStore, LogStoreConnector, LogStores, Precondition, SlotStore,
 };
 use crate::config::EngineConfig;
-use crate::disk::{CheckpointerServices, DiskServices, OpenDisks, WritebackServices, run_writeback};
+use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
-use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator, HolderSweep};
+use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator, HolderSweep, resume_disk};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, ServerPool, run_logs};
 use crate::metrics::Counters;
 use crate::pacing::backlog::Backlog;
@@ -92,9 +93,12 @@ impl Deref for Engine {
 impl Engine {
     /// Checks that the store honours conditional writes, and registers this host in it.
     pub async fn start(mut config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
-        let capabilities = probe_store(&*dependencies.backend, &*dependencies.environment)
-            .await
-            .map_err(|error| EngineError::Store(error.to_string()))?;
+        let capabilities = match config.known_capabilities {
+            Some(capabilities) => capabilities,
+            None => probe_store(&*dependencies.backend, &*dependencies.environment)
+                .await
+                .map_err(|error| EngineError::Store(error.to_string()))?,
+        };
         config.adapt_to_store(capabilities);
         config.adapt_to_log_servers();
         let engine = Self::start_components(Arc::new(config), dependencies, capabilities).await?;
@@ -277,7 +281,9 @@ impl Engine {
             packs: packs.clone(),
         };
 
-        supervisor.spawn_task("cache restore", saved_cache::restore_cache(fetcher.clone(), descriptors.clone()));
+        let persist_cache =
+            saved_cache::persist_cache(fetcher.clone(), descriptors.clone(), gate.clone(), logs.clone());
+        supervisor.spawn_service("cache persistence", persist_cache);
         supervisor.spawn_service("log writer", run_logs(log_writer));
         supervisor.spawn_service("log watcher", run_watcher(recoverer.clone()));
         supervisor.spawn_service("writeback", run_writeback(writeback_services, disks.clone()));
@@ -345,6 +351,12 @@ impl Engine {
             fsck,
             tenants,
         })
+    }
+
+    /// Opens the disk `name` for the guest of an earlier process, with every write that this guest saw complete. After
+    /// an error for which [`EngineError::is_final_refusal`] is false, the journal can be opened for another attempt.
+    pub async fn resume_disk(&self, name: &DiskName, journal: WriteJournal) -> Result<Arc<Disk>> {
+        resume_disk(&self.manager, name, journal).await
     }
 
     /// Puts the remaining disks to sleep and retires this host's log.

@@ -63,6 +63,12 @@ pub enum EngineError {
 }
 
 impl EngineError {
+    /// Returns whether a resumption that fails like this can never succeed.
+    pub fn is_final_refusal(&self) -> bool {
+        matches!(self, Self::NotFound(_) | Self::Conflict(_) | Self::Fenced(_) | Self::Damaged(_))
+            && !self.is_store_inconsistent()
+    }
+
     /// Returns whether a takeover that fails like this justifies abandoning its log on request.
     pub(crate) fn is_log_unreadable(&self) -> bool {
         matches!(self, Self::Damaged(_) | Self::LogUnavailable(_))

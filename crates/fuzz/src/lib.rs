@@ -4,6 +4,7 @@ mod changes;
 mod encryption;
 mod fuse;
 mod import;
+mod journal;
 mod keys;
 mod log_server;
 mod nbd;
@@ -27,6 +28,7 @@ pub fn find_target(name: &str) -> Option<Target> {
         "encryption" => encryption::check_input,
         "fuse" => fuse::check_request,
         "import" => import::check_upload,
+        "journal" => journal::check_journal,
         "keys" => keys::check_key,
         "log_server" => log_server::check_input,
         "nbd" => nbd::check_session,

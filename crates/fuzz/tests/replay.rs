@@ -71,6 +71,11 @@ fn replays_log_server_inputs() {
 }
 
 #[test]
+fn replays_write_journals() {
+    replay_corpus("journal", ["block", "zeroes", "extents", "spill"]);
+}
+
+#[test]
 fn replays_keys() {
     replay_corpus("keys", ["head", "pack", "pin", "live", "holder", "label", "gc batch", "log marker", "slot"]);
 }

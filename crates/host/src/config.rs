@@ -15,7 +15,7 @@ use crate::sockets::Sockets;
 #[derive(Clone)]
 pub struct DaemonConfig {
     pub engine: EngineConfig,
-    /// Identifies the store in resume records.
+    /// Identifies the store in write journals.
     pub store_name: String,
     pub api_timeout: Duration,
     /// All that this host trusts in other hosts, until a reload.
@@ -24,6 +24,8 @@ pub struct DaemonConfig {
     pub is_cleartext_allowed: bool,
     pub max_awake_disks: usize,
     pub default_limits: Limits,
+    /// Bounds the write journals of all disks.
+    pub journal_size: u64,
     /// Makes this host back up another cluster.
     pub backup: Option<BackupConfig>,
 }

@@ -10,7 +10,7 @@ use wakedisk_engine::{Disk, EngineConfig};
 
 use crate::error::{HostError, HostResult};
 use crate::metered_device::MeteredDevice;
-use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, OpenBarrier, SocketOptions, Sockets};
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
@@ -23,6 +23,8 @@ pub enum Phase {
     Lost,
     /// No further request is accepted, and the disk is about to be released.
     Closing,
+    /// Like `Closing`, but the guest continues after a restart.
+    Suspending,
     /// No further request is accepted, and the guest is about to continue with another process.
     Detached,
 }
@@ -30,6 +32,8 @@ pub enum Phase {
 pub struct Export {
     pub device: Arc<MeteredDevice>,
     pub options: SocketOptions,
+    /// The metadata of the disk's journal.
+    description: Mutex<ExportDescription>,
     socket: Arc<dyn GuestSocket>,
     phase: Mutex<Phase>,
 }
@@ -38,16 +42,17 @@ impl Export {
     pub async fn bind(
         sockets: &dyn Sockets,
         mut device: MeteredDevice,
-        options: SocketOptions,
+        description: ExportDescription,
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Self> {
+        let options = description.options;
         (device.is_write_through, device.is_mappable) = (options.is_write_through, options.is_mappable);
         if options.is_mappable {
             device.disk.keep_blocks_out_of_log();
         }
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
-        Ok(Self { device, options, socket, phase: Mutex::new(Phase::Serving) })
+        Ok(Self { device, options, description: description.into(), socket, phase: Mutex::new(Phase::Serving) })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -89,7 +94,7 @@ impl Export {
 
     /// Like [`Self::close`], but the guest can continue once the next process has resumed the disk.
     pub async fn suspend(&self) {
-        self.begin_draining(Phase::Closing);
+        self.begin_draining(Phase::Suspending);
         self.socket.clone().suspend().await;
     }
 
@@ -127,8 +132,15 @@ impl Export {
         self.socket.clone().restore_file().await
     }
 
-    pub async fn save_record(&self, text: String) -> anyhow::Result<()> {
-        self.socket.clone().save_record(text).await
+    pub fn get_description(&self) -> ExportDescription {
+        self.description.lock().clone()
+    }
+
+    pub fn set_limits(&self, limits: Limits) {
+        let mut description = self.description.lock();
+        description.limits = limits;
+        self.device.limiter.set_limits(limits);
+        self.disk().set_journal_metadata(description.encode());
     }
 
     pub fn apply_repeated_wake(&self, options: SocketOptions, limits: Limits) -> HostResult<()> {
@@ -145,7 +157,7 @@ impl Export {
             let current = self.options.user_id.map_or("no user".to_owned(), |id| format!("user {id}"));
             return refuse(current, format!("user {user_id}"));
         }
-        self.device.limiter.set_limits(merge_limits(limits, self.device.limiter.get_limits()));
+        self.set_limits(merge_limits(limits, self.device.limiter.get_limits()));
         Ok(())
     }
 
@@ -188,7 +200,7 @@ impl Export {
     /// Returns why requests wait, if the cause is this layer's and not the engine's.
     pub fn get_stall_reason(&self) -> Option<String> {
         match self.get_phase() {
-            Phase::Closing => return Some("the disk is going to sleep".into()),
+            Phase::Closing | Phase::Suspending => return Some("the disk is going to sleep".into()),
             Phase::Detached => return Some("the disk is moving to the host's next process".into()),
             Phase::Serving | Phase::Lost => {}
         }

@@ -14,6 +14,7 @@ use wakedisk_engine::{
     AttachmentId, ContentVersion, Creation, Disk, DiskInfo, DiskName, Engine, EngineError, ForkSpecification, LogId,
     RequestScope, WakeMode,
 };
+use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
 
 use crate::config::DaemonConfig;
@@ -22,7 +23,7 @@ use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase, merge_limits};
 use crate::metered_device::MeteredDevice;
 use crate::metrics::Metrics;
-use crate::sockets::{DetachedSocket, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, ExportDescription, SocketOptions, Sockets};
 
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,13 +38,16 @@ pub struct Exports {
     pub predecessor_log_id: Mutex<Option<LogId>>,
     /// The attachments of that process, until the transfer has ended.
     pub incoming_attachments: Mutex<BTreeSet<AttachmentId>>,
+    /// The attachments whose journals this process has listed, and has neither resumed nor refused yet.
+    pub pending_resumptions: Mutex<BTreeSet<AttachmentId>>,
+    pub journal_budget: Arc<Budget>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
     pub environment: Arc<dyn Environment>,
     /// Makes every API request time out. A stop cancels it if it has no export left, and still waits for a disk's lock.
     pub are_requests_expired: CancellationToken,
     drain_changed: tokio::sync::Notify,
-    metrics: Arc<Metrics>,
+    pub metrics: Arc<Metrics>,
     state: Mutex<State>,
 }
 
@@ -122,6 +126,8 @@ impl Exports {
     ) -> Arc<Self> {
         Arc::new(Self {
             open_permits: Arc::new(tokio::sync::Semaphore::new(sockets.get_max_concurrent_opens())),
+            journal_budget: Budget::new(config.journal_size),
+            pending_resumptions: Mutex::default(),
             config,
             engine,
             sockets,
@@ -320,10 +326,24 @@ impl Exports {
         }
         let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
-        let export = match Export::bind(&*self.sockets, device, options, predecessor).await {
+        let description =
+            ExportDescription { disk: name.to_string(), options, limits, store: self.config.store_name.clone() };
+        let bind_export = async {
+            match self.prepare_journal(&disk, &description).await {
+                // The guest is connected already, and loses only its protection against a crash.
+                Err(error) if predecessor.is_some() => {
+                    tracing::warn!(disk = %name, error = format!("{error:#}"), "the adopted disk has no write journal");
+                }
+                result => result?,
+            }
+            Export::bind(&*self.sockets, device, description, predecessor).await
+        };
+        let export = match bind_export.await {
             Ok(export) => Arc::new(export),
             Err(error) => {
-                self.engine.sleep_disk(&name).await?;
+                let result = self.engine.sleep_disk(&name).await;
+                self.remove_attachment(disk.attachment_id()).await;
+                result?;
                 return Err(HostError::new(
                     ErrorKind::HostUnavailable,
                     format!("cannot export disk {name}: {error:#}"),
@@ -336,6 +356,33 @@ impl Exports {
         Ok(export)
     }
 
+    async fn prepare_journal(&self, disk: &Disk, description: &ExportDescription) -> anyhow::Result<()> {
+        let metadata = description.encode();
+        anyhow::ensure!(metadata.len() <= MAX_METADATA_SIZE, "the URL of the store is too long for a write journal");
+        if disk.has_journal() {
+            disk.set_journal_metadata(metadata);
+        } else {
+            let storage = self.sockets.create_journal(disk.attachment_id(), self.journal_budget.get_max_journal_size());
+            disk.start_journal(storage.await?, self.journal_budget.clone(), metadata);
+        }
+        Ok(())
+    }
+
+    /// A journal that remains after a failure matches no head, and the next process removes it.
+    pub async fn remove_journal(&self, attachment_id: AttachmentId) {
+        if let Err(error) = self.sockets.remove_journal(attachment_id).await {
+            tracing::warn!(%attachment_id, error = format!("{error:#}"), "cannot remove a write journal");
+        }
+    }
+
+    /// Removes the journal and every other file of an attachment that has ended.
+    pub async fn remove_attachment(&self, attachment_id: AttachmentId) {
+        self.remove_journal(attachment_id).await;
+        if let Err(error) = self.sockets.release_attachment(attachment_id).await {
+            tracing::warn!(%attachment_id, error = format!("{error:#}"), "cannot remove the files of an attachment");
+        }
+    }
+
     async fn remove_export_when_closed(self: Arc<Self>, export: Arc<Export>) {
         let reason = tokio::select! {
             biased;
@@ -343,13 +390,16 @@ impl Exports {
             never = export.device.report_missing_flushes() => match never {},
             never = self.sleep_when_revoked(&export) => match never {},
         };
-        self.remove_export(&export);
+        let is_current = self.remove_export(&export);
         if export.mark_lost() {
             if !export.disk().is_released_to_wake() {
                 tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
                 self.metrics.lost_exports.inc();
             }
-            export.close_after_loss().await;
+            tokio::join!(biased; export.close_after_loss(), self.remove_journal(export.disk().attachment_id()));
+        } else if is_current && export.get_phase() == Phase::Closing {
+            // In the other phases, the guest continues with another process.
+            self.remove_attachment(export.disk().attachment_id()).await;
         }
     }
 
@@ -363,11 +413,10 @@ impl Exports {
         std::future::pending().await
     }
 
-    pub fn remove_export(&self, export: &Arc<Export>) {
+    /// Returns false if `export` has been removed or replaced already.
+    pub fn remove_export(&self, export: &Arc<Export>) -> bool {
         let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
-        if exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) {
-            exports.remove(name);
-        }
+        exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) && exports.remove(name).is_some()
     }
 
     /// Grows the disk `name`, and tells its guest if it is awake on this host.
@@ -484,6 +533,7 @@ impl Exports {
             }
         };
         self.remove_export(export);
+        self.remove_attachment(export.disk().attachment_id()).await;
         tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");
         Ok(info)
     }

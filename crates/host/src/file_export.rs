@@ -15,7 +15,6 @@ use wakedisk_fuse::{FileOptions, MountClient, Owner, Server, Session};
 
 use crate::access::allow_search;
 use crate::descriptor_shortage::retry_during_shortage;
-use crate::resume_record::{RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::GUEST_EXECUTOR;
 use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions};
@@ -30,7 +29,6 @@ pub struct FileExport {
     device: Arc<dyn BlockDevice>,
     options: FileOptions,
     path: PathBuf,
-    reservation: RecordReservation,
     /// Is replaced if another program has unmounted the file.
     server: Mutex<Arc<Server>>,
     /// Whether the mount is no longer this value's to remove: a later export of the attachment may have the same one.
@@ -73,9 +71,8 @@ impl FileExport {
         predecessor: Option<Session>,
     ) -> anyhow::Result<Self> {
         let create_files = || directory.run_job(move |directory| create_files(directory, attachment_id, user_id));
-        let reservation = RecordReservation::new(&directory.get_file_path(attachment_id, RESERVATION_EXTENSION));
         let session = match predecessor {
-            // The predecessor has created the files, and a stop creates a reservation that is missing.
+            // The predecessor has created the files.
             Some(session) => session,
             None => {
                 retry_during_shortage("create a marker", create_files).await?;
@@ -87,17 +84,7 @@ impl FileExport {
         let options = FileOptions { owner, is_mappable };
         let server = start_server(session, &mounts, &device, options)?;
         let (path, is_mount_released) = (server.path().to_owned(), false.into());
-        Ok(Self {
-            directory,
-            mounts,
-            attachment_id,
-            device,
-            options,
-            path,
-            reservation,
-            server: server.into(),
-            is_mount_released,
-        })
+        Ok(Self { directory, mounts, attachment_id, device, options, path, server: server.into(), is_mount_released })
     }
 
     fn get_server(&self) -> Arc<Server> {
@@ -106,8 +93,6 @@ impl FileExport {
 }
 
 fn create_files(directory: &SocketDirectory, attachment_id: AttachmentId, user_id: Option<u32>) -> anyhow::Result<()> {
-    let reservation = RecordReservation::create(&directory.get_file_path(attachment_id, RESERVATION_EXTENSION))?;
-    reservation.keep();
     let path = directory.get_file_path(attachment_id, MOUNT_EXTENSION);
     fs::write(&path, "").with_context(|| format!("cannot write {}", path.display()))?;
     // The file of a mount service that the daemon has started is below this directory.
@@ -166,20 +151,10 @@ impl GuestSocket for FileExport {
 
     async fn detach(&self) -> DetachedSocket {
         self.is_mount_released.store(true, Ordering::Relaxed);
-        self.reservation.keep();
         DetachedSocket::File(self.get_server().detach().await)
     }
 
     fn announce_size(&self) {
         self.get_server().announce_size();
-    }
-
-    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        let write_file = || {
-            let (export, text) = (self.clone(), text.clone());
-            self.directory
-                .run_job(move |directory| directory.restore().and_then(|()| export.reservation.save_record(&text)))
-        };
-        retry_during_shortage("save a resume record", write_file).await
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
 use wakedisk_api::{Activity, Limits};
-use wakedisk_block::{BlockDevice, BlockError, Extent};
+use wakedisk_block::{BlockDevice, BlockError, Extent, GuestScope};
 use wakedisk_engine::Disk;
 
 use crate::activity::{ActivityWindow, MAX_TIME_WITHOUT_FLUSH};
@@ -227,6 +227,14 @@ impl BlockDevice for MeteredDevice {
 
     fn record_disconnection(&self) {
         self.disk.record_disconnection();
+    }
+
+    fn set_crash_resumable(&self, is_resumable: bool) {
+        self.disk.set_crash_resumable(is_resumable);
+    }
+
+    fn get_guest_scope(&self) -> GuestScope {
+        self.disk.get_guest_scope()
     }
 
     async fn abandon_guest(&self) {

@@ -64,6 +64,8 @@ pub struct Metrics {
     pub lost_exports: Counter,
     pub refused_requests: Counter,
     pub suppressed_audit_lines: Counter,
+    pub resumptions: Counter,
+    pub refused_resumptions: Counter,
     shards: Vec<Arc<GuestCounters>>,
     next_shard_index: AtomicUsize,
 }
@@ -76,6 +78,8 @@ impl Metrics {
             lost_exports: Counter::default(),
             refused_requests: Counter::default(),
             suppressed_audit_lines: Counter::default(),
+            resumptions: Counter::default(),
+            refused_resumptions: Counter::default(),
             shards: (0..SHARD_COUNT).map(|_| Arc::default()).collect(),
             next_shard_index: AtomicUsize::new(0),
         }
@@ -106,6 +110,9 @@ impl Metrics {
             "Refusals that exceeded their token's budget of audit lines",
             self.suppressed_audit_lines.clone(),
         );
+        registry.register("resumptions", "Guests of an earlier process that continue", self.resumptions.clone());
+        let refused_count = self.refused_resumptions.clone();
+        registry.register("refused_resumptions", "Guests of an earlier process that were refused", refused_count);
         registry.register_collector(Box::new(Samples(samples)));
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");

@@ -21,6 +21,7 @@ use crate::api_server::{ServerHandle, serve_api};
 use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::config_check::load_credentials;
 use crate::config_file::HostArgs;
+use crate::crash_attribution::enable_crash_attribution;
 use crate::credentials::Credentials;
 use crate::daemon::Daemon;
 use crate::handover::{
@@ -29,6 +30,7 @@ use crate::handover::{
 };
 use crate::log_servers::create_server_connector;
 use crate::log_stores::create_connector;
+use crate::resumption::resume_exports;
 use crate::routes::RequestGate;
 use crate::runtime::GUEST_EXECUTOR;
 use crate::settings::Settings;
@@ -105,7 +107,10 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     }
     let (sockets, control_listener) =
         (shared.sockets.clone(), inherited.map(|resources| resources.control_listener.clone()));
-    let cache = shared.cache.clone();
+    let (cache, own_sockets) = (shared.cache.clone(), sockets.clone());
+    let (store_name, capabilities) = (settings.describe_store(), daemon.engine.store().capabilities());
+    // Without the file, the next process checks the store again.
+    drop(sockets.run_job(move |directory| directory.journals.write_capabilities(&store_name, capabilities)).await);
     let mut control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let (listener, gate) = (Arc::new(listener), RequestGate::default());
     let mut router = routes::build_router(daemon.clone(), tokens);
@@ -130,7 +135,7 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
             transfer_end.cancelled_owned().then(async move |()| handle.stop_gracefully(HANDOVER_RESPONSE_GRACE).await),
         );
     };
-    let mut early_server = None;
+    let (mut early_server, mut first_attempts) = (None, None);
     let transfer = match predecessor {
         Some(predecessor) => {
             let start_early_server = &mut || {
@@ -141,8 +146,7 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
         }
         None => {
             // Guests continue as their disks are resumed, and a peer takes those of a host that answers no probe.
-            *daemon.exports.incoming_attachments.lock() =
-                daemon.exports.sockets.list_records().await?.into_iter().collect();
+            first_attempts = Some(resume_exports(daemon.exports.clone()).await?);
             early_server = Some(start_server());
             None
         }
@@ -155,7 +159,11 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     let resumption = tokio::spawn(async move {
         transfer_end.await;
         has_transfer_ended.cancel();
-        restart::resume_exports(exports).await
+        match first_attempts {
+            Some(attempts) => attempts.await,
+            None => resume_exports(exports).await?.await,
+        }
+        anyhow::Ok(())
     });
     let wait_for_resumption = async { tokio::time::timeout(RESUME_WAIT, resumption).await.unwrap_or(Ok(Ok(())))? };
     let url = settings.format_url(address);
@@ -164,13 +172,12 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
         tokio::spawn(async move {
             // An exit would end the guests that have arrived.
             if let Err(error) = wait_for_resumption.await {
-                tracing::error!(error = format!("{error:#}"), "cannot resume suspended disks");
+                tracing::error!(error = format!("{error:#}"), "cannot resume disks");
             }
             announce_readiness(&daemon, &gate, &url);
         });
     } else {
         wait_for_resumption.await?;
-        daemon.exports.incoming_attachments.lock().clear();
         announce_readiness(&daemon, &gate, &url);
     }
 
@@ -203,6 +210,9 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
             is_complete = hand_over => if is_complete {
                 is_replaced = true;
                 break (handle, tokio::spawn(async { Ok(()) }), None);
+            } else {
+                // The successor may have died with some of the disks.
+                tokio::spawn(resume_exports(daemon.exports.clone()).map(drop));
             },
             failure = daemon.engine.wait_for_failure() => bail!("the engine stopped: {failure}"),
         }
@@ -240,6 +250,10 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     if successor.is_some() {
         leave_successor_group();
     }
+    if !is_replaced {
+        // A directory that remains is used by the next process.
+        drop(own_sockets.run_job(|directory| directory.journals.close()).await);
+    }
     result?;
     handle.stop_gracefully(RESPONSE_GRACE).await;
     match server_result {
@@ -249,7 +263,7 @@ async fn run_daemon(args: &HostArgs) -> anyhow::Result<()> {
     .context("the API server failed")
 }
 
-/// After a start, a response from `/healthz` means that the suspended disks have been resumed.
+/// After a start, a response from `/healthz` means that the disks of the previous process have been resumed.
 async fn hold_health_check(State(gate): State<RequestGate>, request: Request) -> Request {
     if request.uri().path() == "/healthz" {
         gate.is_ready.cancelled().await;
@@ -281,7 +295,7 @@ async fn start_daemon(
     let key_store = settings.encryption.load_key_store(&backend, &settings.store, store_options.clone()).await?;
     let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
     let log_server_connector = create_server_connector(credentials.clone());
-    let engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
+    let mut engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
     if !engine.log_servers.is_empty() && !settings.log_servers.no_busy_polling {
         GUEST_EXECUTOR.enable_polling();
     }
@@ -289,6 +303,10 @@ async fn start_daemon(
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,
     };
+    if inherited.is_none() && !directory.list_journals()?.is_empty() {
+        engine.known_capabilities = directory.journals.read_capabilities(&settings.describe_store());
+    }
+    enable_crash_attribution(&directory.journals.get_path())?;
     let sockets = Arc::new(UnixSockets::new(directory, settings.mount_socket.clone()));
     if inherited.is_none() {
         sockets.remove_stale_mounts()?;
@@ -308,6 +326,7 @@ async fn start_daemon(
     };
 
     let config = DaemonConfig {
+        journal_size: settings.limits.get_journal_size(engine.memory_limit),
         engine,
         store_name: settings.describe_store(),
         api_timeout: settings.api_timeout,

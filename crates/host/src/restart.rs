@@ -1,28 +1,20 @@
-//! Graceful restart: a terminating daemon leaves one record per disk, from which its successor serves the same socket.
-//!
-//! A record states that every write that the guest saw complete is durable. It is therefore written only after a
-//! successful suspension, and removed before the guest can write again.
+//! The graceful stop: it suspends every disk, and leaves its write journal without changes for the next process.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
-use futures::future::{BoxFuture, join_all};
-use wakedisk_api::{ApiError, ErrorKind};
-use wakedisk_engine::{AttachmentId, DiskName, WakeMode};
+use wakedisk_api::ErrorKind;
 
 use crate::error::{HostError, HostResult};
 use crate::export::{Export, Phase};
-use crate::exports::{ExportSource, Exports};
+use crate::exports::Exports;
 use crate::host_directory::DEAD_HOST_RETENTION;
-use crate::resume_record::ResumeRecord;
 
 /// Guests wait for a restart, and the markers of earlier logs only affect the list of hosts.
 const SUPERSEDE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval of the checks of [`expire_blocking_requests`].
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-const DRAIN_REFUSAL: &str = "the host is draining or shutting down";
 
 /// Makes every completed write durable, suspends every disk and retires the host.
 pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
@@ -66,79 +58,21 @@ async fn expire_blocking_requests(exports: &Exports) -> Infallible {
 }
 
 async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
-    let result = suspend_and_record(&exports, &export).await;
+    let result = suspend_and_preserve(&exports, &export).await;
     if result.is_err() {
         export.close().await;
+        exports.remove_attachment(export.disk().attachment_id()).await;
     }
     // A wake has taken such a disk with every completed write, which leaves nothing to resume.
     if export.disk().is_released_to_wake() { Ok(()) } else { result }
 }
 
-async fn suspend_and_record(exports: &Exports, export: &Export) -> HostResult<()> {
+async fn suspend_and_preserve(exports: &Exports, export: &Export) -> HostResult<()> {
     let disk = export.disk();
     export.suspend().await;
     let info = exports.engine.suspend_disk(disk.name()).await?;
     tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
-    let record = ResumeRecord {
-        disk: disk.name().to_string(),
-        options: export.options,
-        limits: export.device.limiter.get_limits(),
-        store: exports.config.store_name.clone(),
-        generation: info.generation,
-    };
-    let result = export.save_record(serde_json::to_string(&record).expect("records always serialize")).await;
-    result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot save the resume record: {error:#}")))
-}
-
-/// Serves again the disks that the previous process suspended, unless they have been woken or changed since.
-pub async fn resume_exports(exports: Arc<Exports>) -> anyhow::Result<()> {
-    let records = exports.sockets.list_records().await?;
-    join_all(records.into_iter().map(|attachment_id| resume_or_defer(exports.clone(), attachment_id))).await;
-    Ok(())
-}
-
-/// Repeats a resumption that a drain refused once that drain is undone.
-fn resume_or_defer(exports: Arc<Exports>, attachment_id: AttachmentId) -> BoxFuture<'static, ()> {
-    Box::pin(async move {
-        let Err(error) = resume_export(&exports, attachment_id).await else { return };
-        tracing::warn!(%attachment_id, error = format!("{error:#}"), "disk was not resumed");
-        if error.downcast_ref::<ApiError>().is_some_and(|error| error.message == DRAIN_REFUSAL) {
-            exports.environment.clone().spawn(async move {
-                exports.wait_until_not_draining().await;
-                resume_or_defer(exports, attachment_id).await;
-            });
-        }
-    })
-}
-
-pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> anyhow::Result<()> {
-    let record: ResumeRecord = serde_json::from_str(&exports.sockets.read_record(attachment_id).await?)?;
-    let (store, expected) = (&exports.config.store_name, &record.store);
-    if expected != store {
-        anyhow::bail!("disk {} is in {expected}, not in {store}: restart with that store to resume it", record.disk);
-    }
-    let name: DiskName = record.disk.parse().map_err(|error| anyhow::anyhow!("{error}"))?;
-    let resumption = exports.run_exclusively(&name, async move |exports, name| {
-        // The disk's lock is held meanwhile, so that no wake or sleep precedes the resumption.
-        let _permit = exports.open_permits.acquire().await;
-        // A drain or shutdown that has begun would miss this disk. The record stays for the next process.
-        if exports.engine.is_draining() {
-            return Err(HostError::new(ErrorKind::HostUnavailable, DRAIN_REFUSAL));
-        }
-        // If the process is killed from here on, its successor finds no record and the guest is refused.
-        let claim = exports.sockets.claim_record(attachment_id).await;
-        claim.map_err(|error| HostError::new(ErrorKind::Conflict, format!("cannot claim its record: {error:#}")))?;
-        let generation = exports.engine.get_disk_info(&name).await?.generation;
-        if exports.get_export(&name).is_some() || record.generation != generation {
-            return Err(HostError::new(ErrorKind::Conflict, "it was opened or changed since the record was written"));
-        }
-        let disk = exports.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await?;
-        exports.open_export(disk, record.options, record.limits, ExportSource::Resumption).await.map(drop)
-    });
-    let result = resumption.await;
-    if result.is_err() {
-        // The next process removes what remains.
-        let _ = exports.sockets.release_record(attachment_id).await;
-    }
-    result.map_err(HostError::into_api_error).with_context(|| format!("disk {name}"))
+    let result =
+        exports.sockets.preserve_journal(disk.attachment_id(), export.get_description(), info.generation).await;
+    result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot keep the write journal: {error:#}")))
 }

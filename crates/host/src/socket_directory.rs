@@ -1,4 +1,4 @@
-//! The directory of export sockets and resume records, all named by attachment id.
+//! The directory of export sockets and write journals, all named by attachment id.
 //!
 //! | Name | Content |
 //! |---|---|
@@ -6,7 +6,7 @@
 //! | `ID/sock` | The socket of another user. A bind mount of its directory stays valid across a restart |
 //! | `ID.mount` | Marks an attachment that may have a file, which the next daemon then removes |
 //! | `files/ID` | That file, if the daemon starts the mount service itself |
-//! | `ID.awake`, `ID.resume` | The reservation for a resume record, and the record |
+//! | `journals`, `ID.resume` | See [`crate::journal_directory`] |
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -23,13 +23,16 @@ use wakedisk_engine::AttachmentId;
 use wakedisk_export::Descriptor;
 
 use crate::access::allow_search;
-use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
+use crate::crash_attribution::JOURNAL_EXTENSION;
+use crate::journal_directory::{JournalDirectory, SAVED_HEADER_EXTENSION, remove_file};
 
 /// A socket path has at most 107 bytes, of which a separator, 32 hex digits and `.sock` take 38.
 const MAX_DIRECTORY_LENGTH: usize = 107 - 38;
 const SOCKET_EXTENSION: &str = "sock";
 /// Marks an attachment with the removed protocol `block-device`.
 const DEVICE_EXTENSION: &str = "device";
+/// Release 0.4.0 leaves such a file for each disk that it hands over or loses in a crash.
+const RESERVATION_EXTENSION: &str = "awake";
 pub const MOUNT_EXTENSION: &str = "mount";
 const LOCK_FILE_NAME: &str = "wakedisk.lock";
 const PROBE_FILE_NAME: &str = "wakedisk.probe";
@@ -43,11 +46,13 @@ pub struct SocketDirectory {
     path: PathBuf,
     lock_file: Mutex<File>,
     job_permits: Arc<Semaphore>,
+    pub journals: JournalDirectory,
 }
 
 impl SocketDirectory {
-    fn new(path: PathBuf, lock_file: File) -> Self {
-        Self { path, lock_file: Mutex::new(lock_file), job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)) }
+    fn new(path: PathBuf, lock_file: File) -> anyhow::Result<Self> {
+        let (journals, job_permits) = (JournalDirectory::new(&path)?, Arc::new(Semaphore::new(MAX_JOB_COUNT)));
+        Ok(Self { path, lock_file: Mutex::new(lock_file), job_permits, journals })
     }
 
     /// Creates `path` if necessary, locks it, and removes what a killed daemon left there.
@@ -62,14 +67,15 @@ impl SocketDirectory {
             length <= MAX_DIRECTORY_LENGTH,
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
-        let directory = Self::new(path.clone(), lock_directory(&path)?);
+        let directory = Self::new(path.clone(), lock_directory(&path)?)?;
+        directory.journals.create_directory()?;
         directory.list_attachments()?.into_iter().try_for_each(|id| directory.remove_attachment_files(id))?;
         Ok(directory)
     }
 
     /// Continues to use the directory `path` of a running daemon, which has shared its `lock`.
     pub fn inherit(path: &Path, lock: &Descriptor) -> anyhow::Result<Self> {
-        Ok(Self::new(std::path::absolute(path)?.components().collect(), lock.duplicate()?))
+        Self::new(std::path::absolute(path)?.components().collect(), lock.duplicate()?)
     }
 
     pub fn path(&self) -> &Path {
@@ -94,7 +100,7 @@ impl SocketDirectory {
         Ok(Descriptor::new(self.lock_file.lock().try_clone()?))
     }
 
-    /// Lists the attachments that have any file but a resume record.
+    /// Lists the attachments that have any file but a journal.
     pub fn list_attachments(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
         let mut ids = BTreeSet::new();
         for extension in ["", SOCKET_EXTENSION, RESERVATION_EXTENSION, MOUNT_EXTENSION] {
@@ -103,7 +109,16 @@ impl SocketDirectory {
         Ok(ids)
     }
 
-    /// Removes the files of an attachment that nothing serves. Keeps what its resumption needs if it has a record.
+    pub fn list_journals(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
+        let journals = self.journals.find_directory().map(|path| list_files(&path, JOURNAL_EXTENSION)).transpose()?;
+        Ok(journals.into_iter().flatten().chain(self.list_files(SAVED_HEADER_EXTENSION)?).collect())
+    }
+
+    pub fn has_journal(&self, id: AttachmentId) -> bool {
+        self.journals.has_journal(id)
+    }
+
+    /// Removes the files of an attachment that nothing serves. Keeps what its resumption needs if it has a journal.
     pub fn remove_attachment_files(&self, id: AttachmentId) -> anyhow::Result<()> {
         for path in [false, true].map(|has_user| self.get_socket_path(id, has_user)) {
             if fs::symlink_metadata(&path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
@@ -111,7 +126,7 @@ impl SocketDirectory {
             }
         }
         self.remove_file(id, RESERVATION_EXTENSION)?;
-        if self.get_file_path(id, RECORD_EXTENSION).exists() {
+        if self.has_journal(id) {
             return Ok(());
         }
         self.remove_file(id, DEVICE_EXTENSION)?;
@@ -122,15 +137,12 @@ impl SocketDirectory {
 
     /// Succeeds too if the file does not exist.
     pub fn remove_file(&self, id: AttachmentId, extension: &str) -> anyhow::Result<()> {
-        match fs::remove_file(self.get_file_path(id, extension)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => Ok(result?),
-        }
+        Ok(remove_file(&self.get_file_path(id, extension))?)
     }
 
-    /// Returns whether the attachment may have a mounted file, and has no record from which that could be resumed.
+    /// Returns whether the attachment may have a mounted file, and has no journal from which that could be resumed.
     pub fn has_unresumable_mount(&self, id: AttachmentId) -> bool {
-        self.get_file_path(id, MOUNT_EXTENSION).exists() && !self.get_file_path(id, RECORD_EXTENSION).exists()
+        self.get_file_path(id, MOUNT_EXTENSION).exists() && !self.has_journal(id)
     }
 
     /// Creates the directory of a socket for another user, unless it exists.
@@ -164,7 +176,9 @@ impl SocketDirectory {
         let descriptors: io::Result<Vec<_>> = (0..MIN_FREE_DESCRIPTOR_COUNT).map(|_| lock_file.try_clone()).collect();
         descriptors.with_context(|| format!("fewer than {MIN_FREE_DESCRIPTOR_COUNT} file descriptors are free"))?;
         let path = self.path.join(PROBE_FILE_NAME);
-        let _reservation = RecordReservation::create(&path)?;
+        let journal_path = self.journals.create_directory()?.join(PROBE_FILE_NAME);
+        let result = fs::write(&journal_path, [0; wakedisk_journal::HEADER_SIZE]);
+        result.and(remove_file(&journal_path)).with_context(|| format!("cannot write {}", journal_path.display()))?;
         // A killed daemon can leave the file. Any other failure recurs in `bind`.
         let _ = fs::remove_file(&path);
         UnixDatagram::bind(&path).context("cannot create a socket")?;

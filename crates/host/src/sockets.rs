@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use wakedisk_api::Protocol;
+use wakedisk_api::{Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
+use wakedisk_journal::Storage;
 
 /// How a disk is served. It does not change during an attachment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,24 @@ impl SocketOptions {
     }
 }
 
+/// The metadata of a write journal: what the next process needs to serve the disk again. It crosses releases, so a new
+/// field needs `#[serde(default)]`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExportDescription {
+    pub disk: String,
+    #[serde(flatten)]
+    pub options: SocketOptions,
+    pub limits: Limits,
+    /// The store that holds the disk.
+    pub store: String,
+}
+
+impl ExportDescription {
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("descriptions always serialize")
+    }
+}
+
 /// Keeps programs from opening a file until it is dropped.
 pub type OpenBarrier = Box<dyn Send + Sync>;
 
@@ -47,7 +66,7 @@ pub enum DetachedSocket {
     File(Option<wakedisk_fuse::Session>),
 }
 
-/// The sockets of one process, and the resume records that outlive it. Both are named by attachment id.
+/// The sockets of one process, and the write journals that outlive it. Both are named by attachment id.
 #[async_trait]
 pub trait Sockets: Send + Sync {
     /// Checks that [`Self::bind_socket`] would succeed.
@@ -63,8 +82,7 @@ pub trait Sockets: Send + Sync {
         Ok(user.parse()?)
     }
 
-    /// Serves `device`, which is `disk` behind its rate limits, and reserves the space for a resume record.
-    /// Continues `predecessor` if it is given.
+    /// Serves `device`, which is `disk` behind its rate limits. Continues `predecessor` if it is given.
     async fn bind_socket(
         &self,
         disk: Arc<Disk>,
@@ -73,20 +91,40 @@ pub trait Sockets: Send + Sync {
         predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>>;
 
-    async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>>;
-
-    async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String>;
-
     /// Returns how many disks can be resumed or handed over at once within the limit on file descriptors.
     fn get_max_concurrent_opens(&self) -> usize {
         tokio::sync::Semaphore::MAX_PERMITS
     }
 
-    /// Removes a record, and keeps its space reserved for the next socket of `attachment_id`.
-    async fn claim_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
+    async fn list_journals(&self) -> anyhow::Result<Vec<AttachmentId>>;
 
-    /// Removes what was kept for an attachment that was not resumed, unless it still has its record.
-    async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
+    /// Replaces the journal of `attachment_id` by an empty one, which can grow to `capacity` bytes.
+    async fn create_journal(&self, attachment_id: AttachmentId, capacity: usize) -> anyhow::Result<Box<dyn Storage>>;
+
+    /// Returns `None` if there is no such journal. Fails while any process, including this one, has it open.
+    async fn open_journal(
+        &self,
+        attachment_id: AttachmentId,
+        capacity: usize,
+    ) -> anyhow::Result<Option<Box<dyn Storage>>>;
+
+    /// Makes sure that the next process finds the journal of a disk that is suspended at `generation`.
+    async fn preserve_journal(
+        &self,
+        _attachment_id: AttachmentId,
+        _description: ExportDescription,
+        _generation: u64,
+    ) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    /// Succeeds too if there is no such journal.
+    async fn remove_journal(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
+
+    /// Removes the files of an attachment that nothing serves. Keeps what its resumption needs if it has a journal.
+    async fn release_attachment(&self, _attachment_id: AttachmentId) -> anyhow::Result<()> {
+        Ok(())
+    }
 }
 
 /// The socket or file of one attachment, with its guest's connections.
@@ -120,6 +158,4 @@ pub trait GuestSocket: Send + Sync {
 
     /// Tells the guest the disk's size, if the protocol can.
     fn announce_size(&self) {}
-
-    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()>;
 }

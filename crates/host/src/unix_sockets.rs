@@ -12,15 +12,15 @@ use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_fuse::MountClient;
+use wakedisk_journal::Storage;
 
 use crate::access::{grant_access, resolve_user};
 use crate::descriptor_shortage::retry_during_shortage;
 use crate::file_export::{FileExport, remove_mount};
 use crate::mount_service::create_mount_client;
-use crate::resume_record::{RECORD_EXTENSION, RESERVATION_EXTENSION, RecordReservation};
 use crate::runtime::GUEST_EXECUTOR;
 use crate::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
-use crate::sockets::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, SocketOptions, Sockets};
 
 /// One disk is opened at a time for each this many descriptors of `RLIMIT_NOFILE`. Its store requests need several.
 const DESCRIPTORS_PER_OPEN: u64 = 128;
@@ -96,14 +96,7 @@ impl Sockets for UnixSockets {
         if options.protocol == Protocol::File {
             let session = if let Some(DetachedSocket::File(session)) = predecessor { session } else { None };
             let Self { directory, mounts } = self.clone();
-            return match FileExport::bind(directory, mounts, id, device, options, session).await {
-                Ok(export) => Ok(Arc::new(export)),
-                // The next daemon removes what remains.
-                Err(error) => {
-                    drop(self.release_record(id).await);
-                    Err(error)
-                }
-            };
+            return Ok(Arc::new(FileExport::bind(directory, mounts, id, device, options, session).await?));
         }
         let run_bind_job = |predecessor| {
             let (sockets, disk, device) = (self.clone(), disk.clone(), device.clone());
@@ -115,10 +108,6 @@ impl Sockets for UnixSockets {
         } else {
             retry_during_shortage("create a socket", || run_bind_job(None)).await
         };
-        if result.is_err() {
-            // The next daemon removes what remains.
-            let _ = self.run_job(move |directory| directory.remove_attachment_files(id)).await;
-        }
         Ok(Arc::new(result?))
     }
 
@@ -127,24 +116,47 @@ impl Sockets for UnixSockets {
         (limit / DESCRIPTORS_PER_OPEN).max(1).try_into().unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS)
     }
 
-    async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
-        self.run_job(|directory| directory.list_files(RECORD_EXTENSION).context("cannot list --socket-dir")).await
+    async fn list_journals(&self) -> anyhow::Result<Vec<AttachmentId>> {
+        let list_files = || self.run_job(|directory| directory.list_journals().context("cannot list --socket-dir"));
+        Ok(Vec::from_iter(retry_during_shortage("list the write journals", list_files).await?))
     }
 
-    async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String> {
-        let read_file = move |directory: &SocketDirectory| {
-            let path = directory.get_file_path(attachment_id, RECORD_EXTENSION);
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    async fn create_journal(&self, attachment_id: AttachmentId, capacity: usize) -> anyhow::Result<Box<dyn Storage>> {
+        let create_file = || self.run_job(move |directory| directory.journals.create_journal(attachment_id, capacity));
+        Ok(Box::new(retry_during_shortage("create a write journal", create_file).await?))
+    }
+
+    async fn open_journal(
+        &self,
+        attachment_id: AttachmentId,
+        capacity: usize,
+    ) -> anyhow::Result<Option<Box<dyn Storage>>> {
+        let file = self.run_job(move |directory| directory.journals.open_journal(attachment_id, capacity)).await?;
+        Ok(file.map(|file| Box::new(file) as _))
+    }
+
+    async fn preserve_journal(
+        &self,
+        attachment_id: AttachmentId,
+        description: ExportDescription,
+        generation: u64,
+    ) -> anyhow::Result<()> {
+        let save_header = || {
+            let description = description.clone();
+            self.run_job(move |directory| {
+                directory
+                    .restore()
+                    .and_then(|()| directory.journals.preserve_journal(attachment_id, description, generation))
+            })
         };
-        retry_during_shortage("read a resume record", || self.run_job(read_file)).await
+        retry_during_shortage("save the header of a write journal", save_header).await
     }
 
-    async fn claim_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
-        let path = self.directory.get_file_path(attachment_id, RECORD_EXTENSION);
-        self.run_job(move |_| Ok(fs::rename(&path, path.with_extension(RESERVATION_EXTENSION))?)).await
+    async fn remove_journal(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
+        self.run_job(move |directory| directory.journals.remove_journal(attachment_id)).await
     }
 
-    async fn release_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
+    async fn release_attachment(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
         let remove_files = self.run_job(move |directory| {
             directory.remove_attachment_files(attachment_id).map(|()| directory.has_unresumable_mount(attachment_id))
         });
@@ -188,7 +200,6 @@ struct UnixSocket {
     disk: Arc<Disk>,
     user_id: Option<u32>,
     path: PathBuf,
-    reservation: RecordReservation,
     server: Server,
     /// Whether the files are no longer this value's to remove: a later socket of the attachment may have the same ones.
     are_files_released: AtomicBool,
@@ -212,14 +223,12 @@ impl UnixSocket {
             }
             result => result,
         };
-        let reservation = RecordReservation::new(&directory.get_file_path(id, RESERVATION_EXTENSION));
-        check_file_creation(reservation.allocate_file())?;
         let path = directory.get_socket_path(id, user_id.is_some());
         if user_id.is_some() {
             check_file_creation(directory.create_user_directory(id))?;
         }
         let server = Server::start(&path, name, protocol, device, predecessor)?;
-        let socket = Self { sockets, disk, user_id, path, reservation, server, are_files_released: false.into() };
+        let socket = Self { sockets, disk, user_id, path, server, are_files_released: false.into() };
         check_file_creation(socket.create_file()).map(|()| socket)
     }
 
@@ -281,7 +290,6 @@ impl GuestSocket for UnixSocket {
 
     async fn detach(&self) -> DetachedSocket {
         self.are_files_released.store(true, Ordering::Relaxed);
-        self.reservation.keep();
         match &self.server {
             Server::Nbd(server) => DetachedSocket::Nbd(server.detach().await),
             Server::Vhost(server) => DetachedSocket::Vhost(server.detach().await),
@@ -292,15 +300,6 @@ impl GuestSocket for UnixSocket {
         if let Server::Vhost(server) = &self.server {
             server.announce_size();
         }
-    }
-
-    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        let write_file = || {
-            let (socket, text) = (self.clone(), text.clone());
-            self.sockets
-                .run_job(move |directory| directory.restore().and_then(|()| socket.reservation.save_record(&text)))
-        };
-        retry_during_shortage("save a resume record", write_file).await
     }
 }
 

@@ -22,5 +22,6 @@ pub mod packs;
 pub mod quiescence;
 pub mod quorum;
 pub mod restore;
+pub mod resumption;
 pub mod takeover;
 pub mod undelete;

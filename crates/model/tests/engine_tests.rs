@@ -403,3 +403,22 @@ fn maps_each_rule_of_inherited_snapshots_to_an_engine_test() {
         ConfirmEachPinnedId: "inherited_snapshots::fails_if_an_inherited_snapshot_is_replaced_before_its_pin",
     }
 }
+
+#[test]
+fn maps_each_rule_of_resumption_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        resumption;
+        LockJournalBeforeResuming: "rules::resumption::journal_stays_locked_while_its_disk_is_open",
+        SkipLeaseOnlyOfJournalOwner: "rules::resumption::leaves_the_log_of_a_later_holder_alone",
+        JournalBeforeCompleting: "rules::resumption::keeps_unflushed_writes_and_trims_without_publishing_them",
+        RequireJournalBase: "rules::resumption::refuses_a_journal_that_had_no_space_until_the_next_flush_is_durable",
+        CompareJournalAttachment: "rules::resumption::refuses_the_suspension_of_another_attachment",
+        CompareJournalNonce: "rules::resumption::refuses_the_journal_of_an_earlier_process",
+        ReplaceNonceOnResumption: "rules::resumption::refuses_the_journal_of_an_earlier_process",
+        RecordNonceBeforeSwap: "rules::resumption::resumes_whichever_request_of_a_resumption_its_process_crashes_at",
+        ResumeOnlySuspendedSleep: "rules::resumption::refuses_a_disk_that_has_slept",
+        CheckEvictionOnResumption: "rules::resumption::refuses_an_evicted_attachment_without_records",
+        RewriteJournalBeforeCollecting:
+            "rules::resumption::bulk_writes_survive_in_a_small_journal_while_gc_moves_and_deletes_their_packs",
+    }
+}

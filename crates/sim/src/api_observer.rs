@@ -30,6 +30,7 @@ pub enum DiskRequest {
         mode: WakeMode,
         is_placed: bool,
     },
+    Resume(AttachmentId),
     Sleep {
         attachment_id: Option<AttachmentId>,
         may_discard_unflushed: bool,
@@ -181,7 +182,8 @@ pub async fn observe_disk_request<T: Send + 'static>(
     let started_at = record.oracle.lock().advance_time();
     let sleep_count = u64::from(matches!(kind, DiskRequest::Sleep { may_discard_unflushed: true, .. }));
     record.pending_sleep_count.fetch_add(sleep_count, Relaxed);
-    let wake_count = u64::from(matches!(kind, DiskRequest::Wake { .. }));
+    let wake_count = u64::from(matches!(kind, DiskRequest::Wake { .. } | DiskRequest::Resume(_)));
+    record.sleep_count.fetch_add(u64::from(matches!(kind, DiskRequest::Sleep { .. })), Relaxed);
     *host.pending_wake_counts.lock().entry(record.name.clone()).or_default() += wake_count;
     let result = host.run_request(trace.clone(), call, closed).await;
     match &result {
@@ -203,8 +205,9 @@ pub async fn observe_disk_request<T: Send + 'static>(
 
 fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> RequestTrace {
     let mut trace = RequestTrace::default();
+    trace.record = Some(record.clone());
     let operation = match kind {
-        DiskRequest::Wake { .. } | DiskRequest::Resize => Some(Operation::Seize),
+        DiskRequest::Wake { .. } | DiskRequest::Resume(_) | DiskRequest::Resize => Some(Operation::Seize),
         DiskRequest::Replace(operation) => Some(operation.clone()),
         _ => None,
     };
@@ -212,9 +215,7 @@ fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> Req
     match *kind {
         DiskRequest::Wake { mode: WakeMode::Normal, .. } => trace.wake_event = Some("wake.normal"),
         DiskRequest::Wake { mode: WakeMode::Force, .. } => trace.wake_event = Some("wake.forced"),
-        DiskRequest::Wake { mode: WakeMode::Resume(id), .. } => {
-            (trace.wake_event, trace.attachment_id) = (Some("wake.resumed"), Some(id));
-        }
+        DiskRequest::Resume(_) => trace.wake_event = Some("wake.resumed"),
         // A repeated sleep also reports the result of an earlier one whose caller disconnected.
         DiskRequest::Sleep { attachment_id: None, .. } => {
             trace.closed_sockets.get_mut().extend(host.sockets.get_socket(record).filter(|socket| socket.is_closed()));
@@ -243,12 +244,24 @@ fn check_result(
     let mut may_have_effect = !error.is_some_and(|error| error.message.contains("is awake on"));
     match (kind, error, edit) {
         // A wake that opened the disk has ended its attempt by binding a socket.
-        (DiskRequest::Wake { .. }, None, _) => may_have_effect = false,
+        (DiskRequest::Wake { .. } | DiskRequest::Resume(_), None, _) => may_have_effect = false,
+        (DiskRequest::Resume(attachment_id), Some(error), _) => {
+            world.recorder.record_event("resumption.refused", (&record.name, &error.message));
+            let attempt = trace.take_attempt().expect("only a socket ends the attempt of a resumption");
+            let may_have_ended = record.oracle.lock().may_have_ended(attempt, attachment_id);
+            let is_expected = may_have_ended
+                || host.sockets.journals.is_impaired(attachment_id)
+                || error.message.contains("lacks completed writes") && world.has_journal_overflowed(&host.name)
+                || is_key_error_expected(world, record, error)
+                || record.sleep_count.load(Relaxed) > 0
+                || world.hosts.lock().iter().any(|host| host.has_drained.load(Relaxed))
+                || error.kind == ErrorKind::Busy && host.may_refuse_wakes.load(Relaxed);
+            ensure!(is_expected, "the resumption of an intact journal and disk failed: {error:?}");
+        }
         (DiskRequest::Wake { mode, is_placed }, Some(error), _) => {
             let is_expected = match error.kind {
                 ErrorKind::HeldElsewhere | ErrorKind::Fenced => mode != WakeMode::Force,
-                ErrorKind::Conflict => matches!(mode, WakeMode::Resume(_)) || !must_exist,
-                ErrorKind::NotFound => !must_exist,
+                ErrorKind::Conflict | ErrorKind::NotFound => !must_exist,
                 ErrorKind::HostUnavailable => is_placed || host.may_refuse_wakes.load(Relaxed),
                 ErrorKind::HostUnreachable => is_placed || error.message.contains("has been replaced"),
                 _ => is_key_error_expected(world, record, error),
@@ -289,6 +302,7 @@ async fn observe_drain<T: Send + 'static>(
     closed: impl Future<Output = ()>,
 ) -> Option<(T, Option<ApiError>)> {
     host.may_refuse_wakes.store(true, Relaxed);
+    host.has_drained.store(true, Relaxed);
     let (trace, undo_count) = (Arc::<RequestTrace>::default(), host.finished_undo_count.load(Relaxed));
     let ended_counts: Vec<_> = world.get_disks().iter().map(|record| record.count_ended_attachments()).collect();
     let may_have_lost_writes = |error: &ApiError| {

@@ -74,6 +74,8 @@ enum Action {
     Inject(Fault),
     /// Pauses the process just as it has sent the request, and cancels the token.
     Pause(Process, CancellationToken),
+    /// Does the same once it has let this many requests pass.
+    PauseAfter(usize, Process, CancellationToken),
 }
 
 /// The rules that currently apply to one host's requests.
@@ -87,9 +89,13 @@ impl Network {
     }
 
     fn intercept_request(&self, request: &Request<'_>) -> Option<Fault> {
-        self.0.lock().values().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| match action {
+        self.0.lock().values_mut().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| match action {
             Action::Inject(fault) => Some(fault.clone()),
-            Action::Pause(process, triggered) => {
+            Action::PauseAfter(request_count @ 1.., ..) => {
+                *request_count -= 1;
+                None
+            }
+            Action::Pause(process, triggered) | Action::PauseAfter(0, process, triggered) => {
                 process.pause();
                 triggered.cancel();
                 None
@@ -157,6 +163,18 @@ async fn pause_host(world: &World, host: &Host) {
     host.process.pause();
 }
 
+/// Crashes the host at one of its requests during `resumptions`, or just after them. The request may take effect later.
+pub async fn crash_at_random_step(world: &World, host: &Host, resumptions: impl Future) {
+    let (random, triggered) = (&world.random, CancellationToken::new());
+    let key_kind = random.choose(&[KeyKind::Head, KeyKind::Head, KeyKind::Descriptor, KeyKind::choose(random)]);
+    let action = Action::PauseAfter(random.draw(0..6), host.process.clone(), triggered.clone());
+    let until = async { _ = triggered.run_until_cancelled(resumptions).await };
+    host.network.apply_rule(world, Filter { key_kind: Some(key_kind), method: None }, action, until).await;
+    let event = if triggered.is_cancelled() { "fault.crash_during_resumption" } else { "fault.crash_after_resumption" };
+    world.recorder.record_event(event, (&host.name, key_kind));
+    host.process.crash();
+}
+
 /// Both sides of the lease duration and of the failure detector's timeout are common.
 pub fn draw_fault_duration(random: &Random) -> Duration {
     random.draw_duration(random.choose(&[20..2000, 2000..8000, 8000..MAX_DELAY_MILLISECONDS]))
@@ -181,6 +199,11 @@ async fn crash_host(world: &Arc<World>, host: &Host, downtime: Duration) {
     let needs_restart = host.is_running();
     host.process.crash();
     if needs_restart {
+        match world.random.draw(0..10) {
+            0 | 1 => host.sockets.journals.reboot_machine(&world.random),
+            2 => host.sockets.journals.corrupt_journals(&world.random),
+            _ => {}
+        }
         world.wait_during_faults(downtime).await;
         Host::start(world, &host.name).await;
     }
@@ -226,7 +249,8 @@ pub async fn inject_fault(world: Arc<World>) {
         }
         FaultKind::Cache => {
             record("fault.cache");
-            match random.draw(0..5) {
+            match random.draw(0..6) {
+                5 => host.sockets.journals.set_full(random.draw_bool(0.5)),
                 0 => host.cache_storage.wipe(),
                 1 => host.cache_storage.set_full(random.draw_bool(0.5)),
                 2 => host.cache_storage.set_nonresident(random.draw_bool(0.5)),

@@ -100,8 +100,11 @@ impl Guest {
         let (session, stop, workers, parent) =
             (self.session.clone(), self.stop.clone(), self.workers.clone(), process.clone());
         let start_workers = async move {
-            while !stop.is_cancelled() && session.is_retryable(session.resolve_base().await) {}
             let random = &session.world.random;
+            if session.has_base() && random.draw_bool(0.7) {
+                session.is_retryable(session.read_whole_disk().await);
+            }
+            while !stop.is_cancelled() && session.is_retryable(session.resolve_base().await) {}
             if session.has_base() {
                 parent.spawn_task(Box::pin(workers.track_future(session.clone().flush_after_wakes(stop.clone()))));
                 if session.world.scenario.has_large_records {
@@ -128,10 +131,7 @@ impl Guest {
         let finish = async || {
             session.resolve_base().await?;
             session.send_request(RequestKind::WriteAndFlush).await?;
-            for cells in session.world.layout.list_regions(session.disk.size()) {
-                session.read_and_check(cells).await?;
-            }
-            Ok(())
+            session.read_whole_disk().await
         };
         session.is_retryable(finish().await);
     }
@@ -374,6 +374,13 @@ impl Session {
         self.world.recorder.add_count("guest.read_under_lease", sent_at.elapsed().is_zero().into());
         self.world.recorder.record_event("guest.read", (&self.record.name, self.index, &cells));
         self.check_stamps(issued_at, cells.zip(stamps))
+    }
+
+    async fn read_whole_disk(&self) -> anyhow::Result<()> {
+        for cells in self.world.layout.list_regions(self.disk.size()) {
+            self.read_and_check(cells).await?;
+        }
+        Ok(())
     }
 
     /// Every cell in a hole must be zeros.

@@ -11,14 +11,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ApiError, Client, ClientOptions, ErrorKind};
+use wakedisk_api::{Client, ClientOptions};
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{AttachmentId, Disk, DiskName, Engine, MetricKind, WakeMode};
+use wakedisk_engine::{AttachmentId, Disk, DiskName, Engine, MetricKind};
 use wakedisk_host::{AcceptedTokens, Daemon, DaemonDependencies, TokenTable};
 use wakedisk_test_support::LogServerConnections;
 
 use crate::api_observer::{DiskRequest, observe_disk_request};
-use crate::faults::{Network, connect_log_servers};
+use crate::faults::{Network, connect_log_servers, crash_at_random_step};
 use crate::request_trace::RequestTrace;
 use crate::scenario::{generate_cache_capacity, generate_daemon_config, generate_process_options};
 use crate::sockets::MemorySockets;
@@ -27,6 +27,8 @@ use crate::world::{DiskRecord, World};
 use crate::{Connection, FaultRates, Process, ZoneConnections};
 
 const API_TOKEN: &str = "simulator";
+/// Of a process that has journals to resume.
+const RESUMPTION_CRASH_PROBABILITY: f64 = 0.3;
 
 pub struct Host {
     world: Weak<World>,
@@ -46,6 +48,7 @@ pub struct Host {
     pub client: Client,
     /// Whether a drain or a shutdown has ever started.
     pub may_refuse_wakes: AtomicBool,
+    pub has_drained: AtomicBool,
     /// The process has suspended all its disks, and ended.
     is_shut_down: AtomicBool,
     /// For each disk, the wakes without a definite result. Each may have changed the head without binding a socket.
@@ -90,10 +93,9 @@ impl Host {
             };
             if let Some(Ok(daemon)) = host.process.run(Daemon::start(config, API_TOKEN, dependencies)).await {
                 host.daemon.get_or_init(|| daemon.clone());
-                let records = host.sockets.resume_records.lock().clone();
-                let resume = |(id, (record, _))| world.tasks.spawn(host.clone().resume_attachment(record, id));
-                // The API also starts if resuming takes long.
-                _ = timeout(random.draw_duration(1..10_000), join_all(records.into_iter().map(resume))).await;
+                if !host.resume_attachments().await {
+                    continue;
+                }
                 let tokens =
                     AcceptedTokens::new(TokenTable::from_host_token(API_TOKEN.to_owned()).expect("the token is valid"));
                 host.router.get_or_init(|| wakedisk_host::build_router(daemon, tokens));
@@ -128,7 +130,7 @@ impl Host {
             connection
         });
         let predecessor = world.hosts.lock().iter().find(|host| host.name == name).cloned();
-        let resume_records = predecessor.map(|host| host.sockets.resume_records.clone()).unwrap_or_default();
+        let journals = predecessor.map(|host| host.sockets.journals.clone()).unwrap_or_default();
         let transport = Arc::new(MemoryTransport { world: Arc::downgrade(world), sender: None });
         let options = ClientOptions { transport: Some(transport), ..ClientOptions::default() };
         let host = Arc::new(Self {
@@ -140,12 +142,13 @@ impl Host {
             log_store_network,
             key_connection,
             zone_connections,
-            sockets: Arc::new(MemorySockets::new(Arc::downgrade(world), process.clone(), resume_records)),
+            sockets: Arc::new(MemorySockets::new(Arc::downgrade(world), process.clone(), journals)),
             process,
             connection,
             cache_storage: Arc::default(),
             client: Client::with_options(name, API_TOKEN, &options).expect("the name and the token are valid"),
             may_refuse_wakes: false.into(),
+            has_drained: false.into(),
             is_shut_down: AtomicBool::new(false),
             pending_wake_counts: Mutex::default(),
             started_undo_count: 0.into(),
@@ -232,16 +235,39 @@ impl Host {
         }
     }
 
-    /// Resumes `attachment_id` from its record on this machine.
-    pub async fn resume_attachment(self: Arc<Self>, record: Arc<DiskRecord>, attachment_id: AttachmentId) {
+    /// Resumes the disks of the previous process. Returns false if this one has crashed meanwhile.
+    async fn resume_attachments(self: &Arc<Self>) -> bool {
+        let (world, ids) = (self.get_world(), self.sockets.journals.list_attachments());
+        self.get_daemon().exports.pending_resumptions.lock().extend(&ids);
+        let resume = |id: &AttachmentId| world.tasks.spawn(self.clone().resume_attachment(*id));
+        // The API also starts if resuming takes long.
+        let resumptions = timeout(world.random.draw_duration(1..10_000), join_all(ids.iter().map(resume)));
+        if ids.is_empty()
+            || world.faults_stopped.is_cancelled()
+            || !world.random.draw_bool(RESUMPTION_CRASH_PROBABILITY)
+        {
+            _ = resumptions.await;
+        } else {
+            crash_at_random_step(&world, self, resumptions).await;
+        }
+        !self.process.is_crashed()
+    }
+
+    /// Resumes `attachment_id` from its journal on this machine.
+    pub async fn resume_attachment(self: Arc<Self>, attachment_id: AttachmentId) {
+        let Some(record) = self.sockets.journals.find_disk(attachment_id) else { return };
         let daemon = self.get_daemon().clone();
         let resume = async move {
-            let error = wakedisk_host::resume_export(&daemon.exports, attachment_id).await.err();
-            let describe_claimed = |error: anyhow::Error| ApiError::new(ErrorKind::Conflict, error.to_string());
-            ((), error.map(|error| error.downcast().unwrap_or_else(describe_claimed)))
+            let result = wakedisk_host::resume_export(&daemon.exports, attachment_id).await;
+            daemon.exports.pending_resumptions.lock().remove(&attachment_id);
+            ((), result.err().map(|error| error.into_api_error()))
         };
-        let kind = DiskRequest::Wake { mode: WakeMode::Resume(attachment_id), is_placed: false };
+        let kind = DiskRequest::Resume(attachment_id);
         observe_disk_request(&self.get_world(), &self, &record, kind, resume, std::future::pending()).await;
+    }
+
+    pub fn get_journal_overflow_count(&self) -> u64 {
+        self.daemon.get().map_or(0, |daemon| daemon.exports.journal_budget.get_overflow_count())
     }
 
     /// Suspends every disk and ends the process.
@@ -252,10 +278,12 @@ impl Host {
         let shut_down = async move { wakedisk_host::shut_down(&daemon.exports).await };
         if let Some(result) = self.run_request(trace.clone(), shut_down, std::future::pending()).await {
             self.is_shut_down.store(result.is_ok(), Relaxed);
-            // Saving a record has checked the sleep of each other socket.
-            trace.closed_sockets.lock().iter().for_each(|socket| socket.check_sleep(Err("it has no resume record")));
+            // `preserve_journal` has checked the sleep of each other socket.
+            trace.closed_sockets.lock().iter().for_each(|socket| socket.check_sleep(Err("it was not suspended")));
         }
-        self.get_world().recorder.add_count("restart.record_saved", self.sockets.resume_records.lock().len() as u64);
+        self.get_world()
+            .recorder
+            .add_count("restart.journal_kept", self.sockets.journals.list_attachments().len() as u64);
         self.process.crash();
     }
 
@@ -267,6 +295,7 @@ impl Host {
     }
 
     pub fn record_metrics(&self) {
+        self.get_world().recorder.add_count("journal.overflow", self.get_journal_overflow_count());
         let metrics = self.daemon.get().into_iter().flat_map(|daemon| daemon.engine.get_metrics());
         for metric in metrics.filter(|metric| matches!(metric.kind, MetricKind::Counter)) {
             let recorder = &self.get_world().recorder;

@@ -12,6 +12,7 @@ mod fork_chain;
 mod guest;
 mod host;
 mod index_observer;
+mod journals;
 mod layout;
 mod lifecycle;
 mod operations;

@@ -28,7 +28,7 @@ pub enum OperationKind {
     Drain,
     /// Lists the hosts, and gets the status of a disk from its holder.
     Query,
-    /// Resumes an attachment that may have lost writes or may have been replaced.
+    /// Resumes an attachment that has ended, from a journal whose removal has failed.
     ResumeOldAttachment,
     Audit,
     CreateSnapshot,
@@ -181,12 +181,8 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
         (Query, _) => _ = tokio::join!(host.client.list_hosts(), host.client.get_disk_status(record.name.as_str())),
         (ResumeOldAttachment, _) => {
             let attachment_id = record.attachment_ids.lock().iter().rev().take(random.draw(1..=2)).next_back().copied();
-            if let Some(attachment_id) = attachment_id {
-                // A record of format 1 has no generation, so only the engine can refuse it.
-                let text =
-                    serde_json::json!({"disk": record.name.as_str(), "protocol": "nbd", "limits": {}}).to_string();
-                host.sockets.resume_records.lock().entry(attachment_id).or_insert((record.clone(), text));
-                host.clone().resume_attachment(record.clone(), attachment_id).await;
+            if let Some(attachment_id) = attachment_id.filter(|id| host.sockets.journals.restore_journal(*id)) {
+                host.clone().resume_attachment(attachment_id).await;
             }
         }
         (Audit, _) => audit::start_audit(world, record),

@@ -22,7 +22,9 @@ pub const SETTLING_TIME: Duration = Duration::from_millis(MAX_DELAY_MILLISECONDS
 pub struct RequestTrace {
     /// The event to record if the request binds a socket. Only a wake has one.
     pub wake_event: Option<&'static str>,
-    /// The only attachment that the request may resume or end.
+    /// The disk that the request is about.
+    pub record: Option<Arc<DiskRecord>>,
+    /// The only attachment that the request may end.
     pub attachment_id: Option<AttachmentId>,
     /// The request's attempt in the oracle, until its result is known.
     pub attempt: Arc<Mutex<Option<AttemptIndex>>>,

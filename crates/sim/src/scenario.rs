@@ -112,6 +112,7 @@ pub fn generate_daemon_config(random: &Random, scenario: &Scenario, host_name: &
         tls_ca: None,
         is_cleartext_allowed: true,
         max_awake_disks: usize::MAX,
+        journal_size: random.choose(&[512, 1 << 20, 1 << 20, 1 << 20]) * KIB,
         default_limits: Limits { iops: NonZeroU64::new(random.choose(&[0, 0, 0, 200])), bandwidth: None },
     }
 }

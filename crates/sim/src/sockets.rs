@@ -11,28 +11,27 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk, DiskName};
-use wakedisk_host::{DetachedSocket, GuestSocket, SocketOptions, Sockets};
+use wakedisk_host::{DetachedSocket, ExportDescription, GuestSocket, SocketOptions, Sockets};
+use wakedisk_journal::Storage;
 
 use crate::Process;
 use crate::guest::Guest;
+use crate::journals::Journals;
 use crate::oracle::{Edit, SessionIndex, Time};
 use crate::request_trace::RequestTrace;
 use crate::world::{DiskRecord, World};
 
-/// The resume records of one machine, each with its disk.
-pub type ResumeRecords = Mutex<BTreeMap<AttachmentId, (Arc<DiskRecord>, String)>>;
-
 pub struct MemorySockets {
     world: Weak<World>,
     process: Process,
-    pub resume_records: Arc<ResumeRecords>,
+    pub journals: Arc<Journals>,
     newest_sockets: Mutex<BTreeMap<DiskName, Arc<MemorySocket>>>,
     open_edits: Mutex<Vec<Weak<OpenEdit>>>,
 }
 
 impl MemorySockets {
-    pub fn new(world: Weak<World>, process: Process, resume_records: Arc<ResumeRecords>) -> Self {
-        Self { world, process, resume_records, newest_sockets: Mutex::default(), open_edits: Mutex::default() }
+    pub fn new(world: Weak<World>, process: Process, journals: Arc<Journals>) -> Self {
+        Self { world, process, journals, newest_sockets: Mutex::default(), open_edits: Mutex::default() }
     }
 
     pub fn get_socket(&self, record: &DiskRecord) -> Option<Arc<MemorySocket>> {
@@ -55,13 +54,13 @@ fn open_session(world: &World, record: &DiskRecord, disk: &Disk) -> Result<Sessi
     let (attempt, event) = trace.take_attempt().zip(trace.wake_event).ok_or("a socket was bound without a wake")?;
     let epoch = disk.get_status().epoch;
     world.recorder.record_event(event, (&record.name, "epoch", epoch));
-    record.attachment_ids.lock().push(disk.attachment_id());
     let mut oracle = record.oracle.lock();
+    if let Some(session) = oracle.resume_session(attempt, disk.attachment_id())? {
+        return Ok(session);
+    }
+    record.attachment_ids.lock().push(disk.attachment_id());
     oracle.end_attempt(attempt, true);
     let session = oracle.open_session(attempt, disk.id(), epoch, disk.attachment_id())?;
-    if trace.attachment_id.is_some() {
-        oracle.record_resumption(session)?;
-    }
     record.opened.notify_waiters();
     Ok(session)
 }
@@ -100,7 +99,6 @@ impl Sockets for MemorySockets {
             this: this.clone(),
             record: record.clone(),
             guest,
-            resume_records: self.resume_records.clone(),
             guest_lock: tokio::sync::Mutex::default(),
             closed_at: OnceLock::new(),
             is_lost: false.into(),
@@ -113,19 +111,31 @@ impl Sockets for MemorySockets {
         Ok(socket)
     }
 
-    async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
-        Ok(self.resume_records.lock().keys().copied().collect())
+    async fn list_journals(&self) -> anyhow::Result<Vec<AttachmentId>> {
+        Ok(self.journals.list_attachments())
     }
 
-    async fn read_record(&self, attachment_id: AttachmentId) -> anyhow::Result<String> {
-        Ok(self.resume_records.lock().get(&attachment_id).context("no such record")?.1.clone())
+    async fn create_journal(&self, attachment_id: AttachmentId, _: usize) -> anyhow::Result<Box<dyn Storage>> {
+        let record = RequestTrace::get_current().and_then(|trace| trace.record.clone());
+        Ok(self.journals.create_journal(attachment_id, record.context("a journal was created without a wake")?))
     }
 
-    async fn claim_record(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
-        self.resume_records.lock().remove(&attachment_id).map(drop).context("no such record")
+    async fn open_journal(&self, attachment_id: AttachmentId, _: usize) -> anyhow::Result<Option<Box<dyn Storage>>> {
+        Ok(self.journals.open_journal(attachment_id))
     }
 
-    async fn release_record(&self, _: AttachmentId) -> anyhow::Result<()> {
+    /// A suspension has made every write durable that the guest saw complete.
+    async fn preserve_journal(&self, _: AttachmentId, description: ExportDescription, _: u64) -> anyhow::Result<()> {
+        let socket = self.newest_sockets.lock()[&description.disk.parse::<DiskName>()?].clone();
+        socket.is_sleep_checked.store(true, Relaxed);
+        socket
+            .guest
+            .acknowledge_writes(*socket.closed_at.get().expect("a disk is suspended after its socket is closed"));
+        Ok(())
+    }
+
+    async fn remove_journal(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
+        self.journals.remove_journal(attachment_id);
         Ok(())
     }
 }
@@ -134,7 +144,6 @@ pub struct MemorySocket {
     this: Weak<Self>,
     record: Arc<DiskRecord>,
     guest: Guest,
-    resume_records: Arc<ResumeRecords>,
     /// Makes `close` wait for `finish_guest`.
     guest_lock: tokio::sync::Mutex<()>,
     /// When the guest had been stopped for a sleep.
@@ -213,14 +222,6 @@ impl GuestSocket for MemorySocket {
 
     async fn detach(&self) -> DetachedSocket {
         unreachable!("a simulated host passes no socket to another process")
-    }
-
-    /// A record states that every write that the guest saw complete is durable.
-    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        self.is_sleep_checked.store(true, Relaxed);
-        self.guest.acknowledge_writes(*self.closed_at.get().expect("a record is saved after its socket is closed"));
-        self.resume_records.lock().insert(self.get_attachment_id(), (self.record.clone(), text));
-        Ok(())
     }
 }
 

@@ -32,6 +32,8 @@ pub struct DiskRecord {
     pub attachment_ids: Mutex<Vec<AttachmentId>>,
     /// The sleep requests with `discard_unflushed` that have reached a host and can still take effect.
     pub pending_sleep_count: AtomicU64,
+    /// All sleep requests that have reached a host.
+    pub sleep_count: AtomicU64,
 }
 
 impl DiskRecord {
@@ -107,6 +109,7 @@ impl World {
             opened: Notify::new(),
             attachment_ids: Mutex::default(),
             pending_sleep_count: 0.into(),
+            sleep_count: 0.into(),
         });
         disks.push(record.clone());
         record
@@ -120,6 +123,10 @@ impl World {
     /// `host_name`. `ended_count` is [`DiskRecord::count_ended_attachments`] at the start of the request.
     pub fn may_have_lost_writes(&self, host_name: &str, record: &DiskRecord, ended_count: usize) -> bool {
         self.hosts.lock().iter().any(|host| host.name == host_name && host.may_have_lost_writes(record, ended_count))
+    }
+
+    pub fn has_journal_overflowed(&self, host_name: &str) -> bool {
+        self.hosts.lock().iter().any(|host| host.name == host_name && host.get_journal_overflow_count() > 0)
     }
 
     pub fn find_disk(&self, name: &DiskName) -> Option<Arc<DiskRecord>> {

@@ -61,6 +61,7 @@ pub fn flush_log() {
 /// while its disks stall, so that no peer would take them over.
 pub fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        wakedisk_host::remove_current_guest_journal();
         // The panicking thread may hold a lock that logging needs.
         let _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(2 * FLUSH_TIMEOUT);

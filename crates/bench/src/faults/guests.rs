@@ -26,9 +26,9 @@ const FORCE_PROBABILITY: f64 = 0.05;
 const FORCE_PERIOD: Duration = Duration::from_secs(30);
 const ROTATION_PROBABILITY: f64 = 0.05;
 const SNAPSHOT_PROBABILITY: f64 = 0.06;
-/// How long a guest tries to reconnect to a host that was killed, which must refuse it.
+/// How long a guest tries to reconnect to a host that was killed with its write journals, which must refuse it.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
-/// How long after a graceful restart the socket must be served again. It exceeds any one store fault.
+/// How long after a graceful restart or a crash the socket must be served again. It exceeds any one store fault.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which every guest must commit and sleep its disk once the faults have stopped.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -203,10 +203,14 @@ impl Guests {
             sleep(WAKE_RETRY_INTERVAL).await;
         }
         if !was_killed && next_incarnation == incarnation + 2 && !self.host.has_stopped_since(next_incarnation) {
+            let has_crashed = self.host.has_crashed(incarnation);
             let has_suspended = self.host.has_suspended(&session.attachment.id, incarnation);
             let is_previous_release = self.host.runs_previous_release(incarnation);
             if has_suspended || !is_previous_release {
-                let message = "the disk was not resumed after a graceful restart".to_owned();
+                let message = format!(
+                    "the disk was not resumed after a {}",
+                    if has_crashed { "crash" } else { "graceful restart" }
+                );
                 self.append(disk, DiskEntry::Error { epoch: session.epoch, message, has_host_stopped: false });
             }
             // Release 0.1.0 leaves its disks asleep, so that any wake ends the session.
@@ -261,6 +265,9 @@ impl Guests {
             self.host.wait_for_stop(*incarnation).await;
             if self.host.was_killed(*incarnation) {
                 return std::future::pending().await;
+            } else if self.host.has_crashed(*incarnation) {
+                *incarnation = self.host.wait_until_running().await;
+                continue;
             }
             // This request ends only with the restart, so the record allows a cut even if the session ends first.
             let id = self.stream.get_time();
@@ -323,7 +330,15 @@ impl Guests {
             let new_connection =
                 if has_host_stopped && !is_file { self.reconnect(disk, &session, incarnation).await } else { None };
             let end_time = self.stream.get_time();
-            self.append(disk, DiskEntry::Reconnect { epoch: session.epoch, start_time, end_time });
+            // A resumption after a crash publishes no generation that the guest has not asked for.
+            if new_connection.is_some()
+                && self.host.has_crashed(incarnation)
+                && self.host.get_incarnation() == incarnation + 2
+            {
+                self.stream.add_count("reconnection_after_crash");
+            } else {
+                self.append(disk, DiskEntry::Reconnect { epoch: session.epoch, start_time, end_time });
+            }
             let Some(new_connection) = new_connection else { return };
             self.stream.add_count("reconnection");
             if self.host.runs_previous_release(incarnation) && !self.host.runs_previous_release(incarnation + 2) {

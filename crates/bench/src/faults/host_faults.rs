@@ -48,8 +48,11 @@ impl Links {
 
 #[derive(Debug, Clone, Copy)]
 enum HostFault {
+    /// Also deletes the write journals and the cache. The guests of every other kill must continue.
     Destroy,
     Kill,
+    /// A kill, and another while the next process resumes the disks.
+    KillDuringResumption,
     KillDuringRecovery,
     KillDuringGc,
     PauseDuringRecovery,
@@ -64,9 +67,11 @@ enum HostFault {
 }
 
 /// Each round injects these in a random order.
-const ROUND: [(HostFault, &str); 13] = [
+const ROUND: [(HostFault, &str); 15] = [
+    (HostFault::Destroy, "kill_and_delete_cache"),
     (HostFault::Destroy, "kill_and_delete_cache"),
     (HostFault::Kill, "kill"),
+    (HostFault::KillDuringResumption, "kill_during_resumption"),
     (HostFault::KillDuringRecovery, "kill_during_recovery"),
     (HostFault::KillDuringGc, "kill_during_gc"),
     (HostFault::PauseDuringRecovery, "pause_during_recovery"),
@@ -94,6 +99,8 @@ const RELEASE_FAULTS: [(HostFault, &str); 3] = [
 ];
 /// A share takes a GET and then a PUT, or about 220 ms on the standard store.
 const MAX_SHARE_FAULT_DELAY_MS: u64 = 200;
+/// About the time from a start until the disks are resumed, on the standard store.
+const MAX_RESUMPTION_MS: u64 = 2000;
 
 /// Returns a duration around the default lease (2.5 s), or in one case of five beyond the failure timeout (10 s).
 pub fn choose_fault_duration(random: &mut StdRng) -> Duration {
@@ -215,15 +222,27 @@ async fn apply_fault(
     tracing::info!(host = host.name(), name, ?duration, "fault");
     stream.append_and_wait(Entry::Count(format!("fault_{name}"))).await;
     match fault {
-        HostFault::Destroy | HostFault::Kill | HostFault::KillDuringRecovery | HostFault::KillDuringGc => {
+        HostFault::Destroy
+        | HostFault::Kill
+        | HostFault::KillDuringResumption
+        | HostFault::KillDuringRecovery
+        | HostFault::KillDuringGc => {
             if links.kill_notices.send(()).is_ok() {
                 sleep(KILL_NOTICE_PERIOD).await;
             }
-            host.kill();
             if matches!(fault, HostFault::Destroy) {
+                host.kill();
                 host.host.wipe_cache()?;
+            } else {
+                host.crash();
             }
             wait(duration / 4).await;
+            if matches!(fault, HostFault::KillDuringResumption) {
+                // The next start kills this process, whether or not it is ready.
+                drop(
+                    timeout(Duration::from_millis(rand::random_range(0..MAX_RESUMPTION_MS)), host.host.restart()).await,
+                );
+            }
             host.restart().await?;
         }
         HostFault::Pause | HostFault::PauseDuringRecovery => {

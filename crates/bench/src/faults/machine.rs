@@ -30,11 +30,13 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// It exceeds any one fault of the store, for which an upgrade waits.
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The hosts' counters that show which paths a campaign has reached, and their names in the report.
-const COUNTED_METRICS: [(&str, &str); 10] = [
+const COUNTED_METRICS: [(&str, &str); 12] = [
     ("repacked_shares", "repacked_share"),
     ("interim_checkpoints", "interim_checkpoint"),
     ("recoveries", "recovery"),
     ("reattachments", "reattachment"),
+    ("resumptions", "resumption"),
+    ("journal_overflows", "journal_overflow"),
     ("log_store_fallback_records", "fallback_record"),
     ("log_store_spilled_records", "spilled_record"),
     ("log_server_batches", "log_server_batch"),
@@ -79,8 +81,11 @@ pub struct SupervisedHost {
     upgrade_phase: AtomicU64,
     /// The incarnations below this one run the previous release.
     first_current_incarnation: AtomicU64,
+    /// The incarnations that were killed and left no write journals.
     killed_incarnations: Mutex<FxHashSet<u64>>,
-    /// The attachment id of each resume record, with the incarnation that left it.
+    /// Those that were killed and left them.
+    crashed_incarnations: Mutex<FxHashSet<u64>>,
+    /// The attachment id of each disk that a graceful stop left for resumption, with the incarnation that left it.
     suspensions: Mutex<FxHashSet<(String, u64)>>,
     cluster: Cluster,
 }
@@ -98,6 +103,7 @@ impl SupervisedHost {
             upgrade_phase: AtomicU64::new(0),
             first_current_incarnation: AtomicU64::new(if is_previous_release { u64::MAX } else { 0 }),
             killed_incarnations: Mutex::default(),
+            crashed_incarnations: Mutex::default(),
             suspensions: Mutex::default(),
             cluster,
         });
@@ -153,25 +159,37 @@ impl SupervisedHost {
         self.killed_incarnations.lock().contains(&incarnation)
     }
 
+    pub fn has_crashed(&self, incarnation: u64) -> bool {
+        self.crashed_incarnations.lock().contains(&(incarnation & !1))
+    }
+
     pub fn has_suspended(&self, attachment_id: &str, incarnation: u64) -> bool {
         self.suspensions.lock().contains(&(attachment_id.to_owned(), incarnation & !1))
     }
 
-    fn record_suspensions(&self) -> std::io::Result<()> {
-        for entry in std::fs::read_dir(self.host.get_socket_directory())? {
-            if let Some(attachment_id) = entry?.file_name().to_string_lossy().strip_suffix(".resume") {
-                self.suspensions.lock().insert((attachment_id.to_owned(), self.get_incarnation() & !1));
-            }
-        }
-        Ok(())
+    fn record_suspensions(&self) {
+        let paths = self.host.list_journals();
+        let ids = paths.iter().filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned()));
+        self.suspensions.lock().extend(ids.map(|id| (id, self.get_incarnation() & !1)));
     }
 
     fn mark_stopping(&self) {
         self.incarnation.send_modify(|number| *number |= 1);
     }
 
+    /// Kills the process and deletes its write journals, so that its guests must be refused.
     pub fn kill(&self) {
         self.killed_incarnations.lock().insert(self.get_incarnation() & !1);
+        self.mark_stopping();
+        self.host.power_off();
+    }
+
+    /// Kills only the process, so that its guests must continue. The previous release has no write journals.
+    pub fn crash(&self) {
+        if self.runs_previous_release(self.get_incarnation()) {
+            return self.kill();
+        }
+        self.crashed_incarnations.lock().insert(self.get_incarnation() & !1);
         self.mark_stopping();
         self.host.kill();
     }
@@ -180,9 +198,7 @@ impl SupervisedHost {
     pub async fn terminate(&self, stream: &RecordStream) {
         self.mark_stopping();
         let result = self.host.terminate().await;
-        if let Err(error) = self.record_suspensions() {
-            stream.report_problem(format!("cannot list the resume records of {}: {error}", self.name()));
-        }
+        self.record_suspensions();
         let log = self.host.get_process().read_log_tail();
         // Background tasks can log after the error that ends the process.
         let last_error = log.lines().rfind(|line| line.starts_with("error: "));

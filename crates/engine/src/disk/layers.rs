@@ -12,6 +12,8 @@
 //! A large `staged` moves through `frozen` into unpublished runs, the *spill*. That happens only while nothing is
 //! committed, so the stages stay in write order. The generation that has the spill gets no log record: the checkpoint
 //! that appends its runs to the manifest publishes it.
+//!
+//! The write journal follows the layers up to `staged`, so that the next process can restore them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem::{replace, take};
@@ -19,6 +21,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use wakedisk_format::{Fragment, PackPosition, RecordWindow, RunRef};
+use wakedisk_journal::WriteJournal;
 
 use crate::packs::layer::{ChunkView, Layer};
 use crate::util::memory::{ExtentCharge, MemoryAccount};
@@ -41,6 +44,8 @@ pub(super) struct Interim {
 enum QueueEntry {
     /// Changes whose blocks are on their way to the pack.
     Uploading(PackPosition, Arc<Layer>),
+    /// Changes whose blocks have arrived in the pack.
+    Uploaded(PackPosition, Layer),
     Ready(Layer),
     /// The end of a generation.
     Cut,
@@ -82,6 +87,7 @@ pub(super) struct Layers {
     pub unflushed_since: Option<Instant>,
     /// `None` until the first write.
     charge: Option<ExtentCharge>,
+    pub journal: Option<WriteJournal>,
 }
 
 /// Returns the memory of the extents of `layer`, with the copy that writing them to a run makes.
@@ -98,7 +104,7 @@ impl Layers {
     fn iter(&self) -> impl Iterator<Item = &Layer> {
         let queued = self.queue.iter().rev().filter_map(|entry| match entry {
             QueueEntry::Uploading(_, layer) => Some(&**layer),
-            QueueEntry::Ready(layer) => Some(layer),
+            QueueEntry::Uploaded(_, layer) | QueueEntry::Ready(layer) => Some(layer),
             QueueEntry::Cut => None,
         });
         [&self.open].into_iter().chain(queued).chain([&self.staged, &self.committed]).chain(self.frozen.as_deref())
@@ -180,6 +186,28 @@ impl Layers {
         self.update_totals();
     }
 
+    /// Makes the journal name only the packs and runs that the next generation still needs, unless the head lacks an
+    /// earlier one. No checkpoint or spill is running. Rule `RewriteJournalBeforeCollecting`.
+    pub fn rewrite_staged_in_journal(&mut self) {
+        let is_applicable = self.has_staged_changes() && !self.has_committed_changes();
+        if let Some(journal) = self.journal.as_mut().filter(|_| is_applicable) {
+            let spill = self.spill.as_ref();
+            let spill =
+                spill.map(|spill| wakedisk_journal::Spill { runs: spill.runs.clone(), lowest_pack: spill.lowest_pack });
+            journal.replace_stored_changes(self.committed_generation + 1, spill, &self.staged.to_change_set());
+        }
+    }
+
+    /// Begins the next generation with changes that an earlier process has stored. Only the first can have a `spill`.
+    pub fn restore_stored_changes(&mut self, spill: Option<wakedisk_journal::Spill>, stored: Layer) {
+        if let Some(wakedisk_journal::Spill { runs, lowest_pack }) = spill {
+            assert!(self.is_fully_committed() && !self.has_committed_changes(), "a spill follows other changes");
+            self.spill = Some(Spill { runs, lowest_pack, is_committed: false });
+        }
+        self.queue.extend((!stored.is_empty()).then_some(QueueEntry::Ready(stored)));
+        self.update_totals();
+    }
+
     pub fn get_staged_extent_count(&self) -> usize {
         self.staged.get_metadata_count()
     }
@@ -206,7 +234,7 @@ impl Layers {
     pub fn find_lowest_pending_pack(&self) -> Option<PackPosition> {
         let queued = self.queue.iter().filter_map(|entry| match entry {
             QueueEntry::Uploading(pack, _) => Some(*pack),
-            QueueEntry::Ready(layer) => layer.lowest_pack(),
+            QueueEntry::Uploaded(_, layer) | QueueEntry::Ready(layer) => layer.lowest_pack(),
             QueueEntry::Cut => None,
         });
         queued.chain(self.reserved_packs.first().copied()).min()
@@ -231,7 +259,8 @@ impl Layers {
     pub fn finish_upload(&mut self, pack: PackPosition, stored: Layer) {
         let is_upload = |entry: &&mut QueueEntry| matches!(entry, QueueEntry::Uploading(other, _) if *other == pack);
         assert_eq!(stored.get_memory_bytes(), 0, "the layer of pack {pack:?} still has blocks in memory");
-        *self.queue.iter_mut().find(is_upload).expect("begin_upload queued the pack") = QueueEntry::Ready(stored);
+        *self.queue.iter_mut().find(is_upload).expect("begin_upload queued the pack") =
+            QueueEntry::Uploaded(pack, stored);
         self.update_totals();
     }
 
@@ -240,6 +269,7 @@ impl Layers {
         self.queue.extend([QueueEntry::Ready(take(&mut self.open)), QueueEntry::Cut]);
         (self.upload_deferred_since, self.unflushed_since) = (None, None);
         self.generation += 1;
+        self.journal.iter_mut().for_each(WriteJournal::record_cut);
         self.update_totals();
     }
 
@@ -247,7 +277,10 @@ impl Layers {
     /// some are spilled or they have more than `max_extent_count` extents.
     pub fn commit_ready_generations(&mut self, max_extent_count: usize, mut publish: impl FnMut(u64, &Layer)) {
         while let Some(entry) = self.queue.pop_front_if(|entry| !matches!(entry, QueueEntry::Uploading(..))) {
-            if let QueueEntry::Ready(layer) = entry {
+            if let (QueueEntry::Uploaded(pack, layer), Some(journal)) = (&entry, &mut self.journal) {
+                journal.finish_upload(self.committed_generation + 1, *pack, &layer.to_change_set());
+            }
+            if let QueueEntry::Uploaded(_, layer) | QueueEntry::Ready(layer) = entry {
                 self.staged.apply_layer(layer);
             } else {
                 self.committed_generation += 1;

@@ -9,11 +9,13 @@ mod flush;
 mod head_edit;
 mod history;
 mod info;
+mod journal;
 mod layers;
 mod prefetch;
 mod quiescence;
 mod read;
 mod registry;
+mod replay;
 mod requests;
 mod state;
 mod write;
@@ -29,7 +31,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_block::{BlockDevice, BlockError, Extent, MAX_PAYLOAD_SIZE, check_range};
+use wakedisk_block::{BlockDevice, BlockError, Extent, GuestScope, MAX_PAYLOAD_SIZE, check_range};
 use wakedisk_format::{
     AttachmentId, ContentId, DiskId, DiskKey, DiskName, DiskTenant, InheritedContent, PackId, PackPosition,
 };
@@ -42,6 +44,7 @@ pub(crate) use self::head_edit::HeadEdit;
 pub use self::info::{DiskDetails, DiskInfo, ParentInfo};
 use self::layers::Layers;
 pub(crate) use self::registry::OpenDisks;
+pub(crate) use self::replay::Replay;
 use self::state::{Access, CloseCause, Phase, State};
 pub(crate) use self::writeback::{WritebackServices, run_writeback};
 use crate::bucket::{ContentVersion, HeadStore, StoredHead, check_content_version};
@@ -124,6 +127,7 @@ impl Disk {
         keys: DiskKeys,
         manifest: Arc<Manifest>,
         log: Arc<Log>,
+        replay: Option<Replay>,
     ) -> Arc<Self> {
         let head = &stored.head;
         let durability = Arc::new(DurabilityTracker::new(head.epoch, head.generation));
@@ -162,7 +166,7 @@ impl Disk {
                 watched_blocks: BTreeMap::new(),
                 tracker: ReadTracker::new(services.prefetcher.limits),
             }),
-            memory: MemoryAccount::new(services.memory.clone()),
+            memory: replay.as_ref().map_or_else(|| MemoryAccount::new(services.memory.clone()), Replay::get_account),
             durability,
             requests,
             generation_committed: Notify::new(),
@@ -171,8 +175,11 @@ impl Disk {
             closed: CancellationToken::new(),
             services,
         });
+        // A checkpoint before this would raise the watermark above the packs that the journal names.
+        replay.into_iter().for_each(|replay| replay.apply_to(&disk, &stored.head));
         let checkpointer = Checkpointer::new(checkpointer_services, disk.clone(), stored);
-        disk.services.supervisor.spawn_task("disk checkpointer", checkpointer.serve_requests(request_receiver));
+        let task = disk.get_guest_scope().instrument(checkpointer.serve_requests(request_receiver));
+        disk.services.supervisor.spawn_task("disk checkpointer", task);
         disk
     }
 
@@ -369,6 +376,7 @@ impl Disk {
     }
 
     async fn apply_deadline<T>(&self, request: impl Future<Output = Result<T, BlockError>>) -> Result<T, BlockError> {
+        let request = self.get_guest_scope().instrument(request);
         let Some(deadline) = self.services.config.request_deadline else { return request.await };
         let result = tokio::time::timeout(deadline, request).await;
         result.unwrap_or_else(|_| Err(BlockError::Io(format!("request exceeded the deadline of {deadline:?}"))))
@@ -405,12 +413,22 @@ impl BlockDevice for Disk {
         self.start_quiescing();
     }
 
+    fn set_crash_resumable(&self, is_resumable: bool) {
+        self.state.lock().layers.journal.iter_mut().for_each(|journal| journal.set_resumable(is_resumable));
+    }
+
+    fn get_guest_scope(&self) -> GuestScope {
+        GuestScope::new(self.attachment_id.into())
+    }
+
     fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let _scope = self.get_guest_scope().enter();
         self.check_payload(offset, buffer.len()).is_ok()
             && self.try_read_blocks(offset, buffer).inspect(|blocks| self.record_read(blocks)).is_some()
     }
 
     fn try_write(&self, offset: u64, data: &[u8]) -> bool {
+        let _scope = self.get_guest_scope().enter();
         self.check_payload(offset, data.len()).is_ok() && self.try_write_blocks(offset, data)
     }
 

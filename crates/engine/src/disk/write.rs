@@ -8,11 +8,12 @@ use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use wakedisk_block::{BLOCK_BYTES, BlockError};
+use wakedisk_block::{BLOCK_BYTES, BlockDevice, BlockError};
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
 use wakedisk_store::Class;
 
 use super::Disk;
+use super::journal::record_uploads_in_journal;
 use super::read::get_block_range;
 use super::state::{Access, State};
 use crate::error::{EngineError, Result};
@@ -22,6 +23,15 @@ use crate::packs::writer::PackWriter;
 enum Change {
     Block(u64, Bytes),
     Zeroes(Range<u64>),
+}
+
+impl Change {
+    fn to_journal_change(&self) -> wakedisk_journal::Change<'_> {
+        match self {
+            Self::Block(block, data) => wakedisk_journal::Change::Block(*block, data),
+            Self::Zeroes(blocks) => wakedisk_journal::Change::Zeroes(blocks.clone()),
+        }
+    }
 }
 
 type Changes = SmallVec<[Change; 4]>;
@@ -85,6 +95,7 @@ impl Disk {
 
     /// Applies one request at a single point in the write order, so that no generation has only part of it.
     fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) {
+        self.append_to_journal(&mut state.layers, changes.iter().map(Change::to_journal_change));
         state.layers.apply_write(&self.memory, |open| {
             for change in changes {
                 match change {
@@ -94,6 +105,11 @@ impl Disk {
             }
         });
         state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
+        self.compact_journal(&mut state.layers);
+        self.start_due_upload(state);
+    }
+
+    pub(super) fn start_due_upload(&self, state: &mut State) {
         let (open, config) = (&state.layers.open, &self.services.config);
         let has_full_pack = open.get_memory_bytes() >= config.pack_size;
         if open.get_metadata_count() >= config.index.spill_extent_count {
@@ -144,6 +160,8 @@ impl Disk {
 
     /// Releases the disk as a takeover does, because it lacks a completed write. Every later request fails.
     pub async fn abandon_attachment(&self) {
+        // The release leaves a head from which the next process could resume.
+        self.abandon_journal();
         let disk = self.to_arc();
         // An error means that the disk is closed already.
         let release = async move { drop(disk.sleep(crate::protocol::head::clear_recovered_holder).await) };
@@ -157,7 +175,7 @@ impl Disk {
         }
         let blocks = get_block_range(&bytes);
         // The bytes of the last block that lie beyond the disk's size are always zeros.
-        let zeroes_disk_end = || data.is_none() && bytes.end == wakedisk_block::BlockDevice::size(self);
+        let zeroes_disk_end = || data.is_none() && bytes.end == self.size();
         let get_data = |range: Range<u64>| {
             data.map(|data| {
                 &data[(range.start - bytes.start).strict_as::<usize>()..(range.end - bytes.start).strict_as::<usize>()]
@@ -226,21 +244,27 @@ impl Disk {
         for remaining_count in (1..=pack_count).rev() {
             self.upload_first_blocks(state, state.layers.open.get_memory_bytes() / remaining_count);
         }
+        record_uploads_in_journal(state);
     }
 
     /// Like [`Self::start_upload`], but the blocks that do not fill a pack stay in the open layer.
     fn upload_full_packs(&self, state: &mut State) {
         let pack_size = self.services.config.pack_size;
+        if state.layers.open.get_memory_bytes() < pack_size {
+            return;
+        }
         while state.layers.open.get_memory_bytes() >= pack_size {
             self.upload_first_blocks(state, pack_size);
         }
+        record_uploads_in_journal(state);
     }
 
     fn upload_first_blocks(&self, state: &mut State, byte_count: u64) {
         let later_blocks = state.layers.open.split_off_blocks(byte_count);
         let pack = state.allocate_pack();
         let layer = state.layers.begin_upload(pack, later_blocks);
-        self.services.supervisor.spawn_task("pack upload", self.to_arc().upload_layer(pack, layer));
+        let upload = self.get_guest_scope().instrument(self.to_arc().upload_layer(pack, layer));
+        self.services.supervisor.spawn_task("pack upload", upload);
     }
 
     async fn upload_layer(self: Arc<Self>, pack: PackPosition, layer: Arc<Layer>) {

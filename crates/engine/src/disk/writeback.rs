@@ -53,6 +53,7 @@ pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: 
         pacer.request_due_checkpoints(&services, &disks);
         expire_record_windows(&services, &disks);
         disks.iter().for_each(|disk| disk.start_overdue_upload(TICK));
+        disks.iter().for_each(|disk| disk.trim_journal());
         relieve_memory_pressure(&services, &disks);
     }
 }

@@ -158,7 +158,7 @@ impl DiskManager {
             let manifest = Manifest::new(stored.head.manifest.clone());
             let prefetch =
                 WakePrefetch::start(&manager.prefetcher, stored.head.id, keys, manifest, Admission::Immediate);
-            Ok(manager.start_disk(stored, log, prefetch))
+            Ok(manager.start_disk(stored, log, prefetch, None))
         });
         adoption.await
     }

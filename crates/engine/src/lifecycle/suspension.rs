@@ -35,7 +35,7 @@ impl DiskManager {
     }
 
     /// Fails if another host has suspended `head`. This host resumes its disks before it serves a wake of them, so
-    /// one that it still finds suspended has lost its resume record, as after a reboot.
+    /// one that it still finds suspended has lost its write journal, as after a reboot.
     pub(super) fn check_not_suspended_elsewhere(&self, name: &DiskName, head: &Head) -> Result<()> {
         match &head.suspended_by {
             Some(host) if host.host_name != self.config.host_name || host.api_url != self.config.api_url => {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use wakedisk_format::{AttachmentId, DiskId, DiskName, Head, ManifestRef};
+use wakedisk_format::{DiskId, DiskName, Head, ManifestRef};
 use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::interruption::InterruptionPolicy;
 use super::release::{ReleaseOptions, ReleaseProgress};
 use crate::bucket::{ContentVersion, HeadWrite, StoredHead, check_content_version};
-use crate::disk::{Disk, DiskInfo};
+use crate::disk::{Disk, DiskInfo, Replay};
 use crate::error::{EngineError, Result};
 use crate::gc::run_awake_collection;
 use crate::log::Log;
@@ -27,8 +27,6 @@ pub enum WakeMode {
     Normal,
     /// Takes the disk from its holder.
     Force,
-    /// Continues an attachment after a graceful restart. Refuses if anything may have changed the disk since.
-    Resume(AttachmentId),
 }
 
 /// Awaits `finish_requests` only if `disk` has `expected_version`.
@@ -136,11 +134,17 @@ impl DiskManager {
     }
 
     /// `stored` names `log` as the holder, and `prefetch` has its manifest.
-    pub(super) fn start_disk(&self, stored: StoredHead, log: Arc<Log>, prefetch: WakePrefetch) -> Arc<Disk> {
+    pub(super) fn start_disk(
+        &self,
+        stored: StoredHead,
+        log: Arc<Log>,
+        prefetch: WakePrefetch,
+        replay: Option<Replay>,
+    ) -> Arc<Disk> {
         let (services, manifest) = (self.disk_services.clone(), prefetch.manifest.clone());
         let head = stored.head.clone();
-        let disk =
-            Disk::open(services, self.checkpointer_services.clone(), stored, prefetch.keys.clone(), manifest, log);
+        let (checkpointer_services, keys) = (self.checkpointer_services.clone(), prefetch.keys.clone());
+        let disk = Disk::open(services, checkpointer_services, stored, keys, manifest, log, replay);
         self.supervisor.spawn_task("awake GC", run_awake_collection(self.collector.clone(), disk.clone(), &head));
         disk.adopt_prefetch(prefetch);
         self.disks.insert(disk.clone());
@@ -183,7 +187,7 @@ impl Opening<'_> {
         protocol::head::wake_disk(&mut head, holder.clone(), attachment);
         let write = manager.heads.swap_head(Class::Control.into(), current, head).await?;
         let disk = match &write {
-            HeadWrite::Written(stored) => Some(manager.start_disk(stored.clone(), log, prefetch)),
+            HeadWrite::Written(stored) => Some(manager.start_disk(stored.clone(), log, prefetch, None)),
             HeadWrite::Conflict(current) => {
                 log.record_swap_conflict(&holder, &current.head);
                 None
@@ -238,7 +242,7 @@ impl Wake<'_> {
                 let result = manager.ensure_released(name, options).await;
                 result.and_then(|stored| manager.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored))
             }
-            WakeMode::Force | WakeMode::Resume(_) => manager.wait_for_release(name, options, &mut self.progress).await,
+            WakeMode::Force => manager.wait_for_release(name, options, &mut self.progress).await,
         };
         result.map_err(|error| match error {
             EngineError::HeldElsewhere { .. } | EngineError::Suspended(_) | EngineError::PreconditionFailed(_)
@@ -253,15 +257,7 @@ impl Wake<'_> {
     /// Returns `None` if the released version `stored` has been replaced. It `is_read` if this request has read it.
     async fn try_open_head(&mut self, stored: &StoredHead, is_read: bool) -> Result<Option<Arc<Disk>>> {
         let (manager, mut head) = (self.manager, stored.head.clone());
-        let attachment = match self.mode {
-            WakeMode::Resume(id) if protocol::head::can_resume(&head, id) => {
-                Attachment { id, ..manager.generate_attachment() }
-            }
-            WakeMode::Resume(_) => {
-                return Err(EngineError::Conflict(format!("disk {} was opened or changed since it slept", self.name)));
-            }
-            WakeMode::Normal | WakeMode::Force => manager.generate_attachment(),
-        };
+        let attachment = manager.generate_attachment();
         // This host may not have noticed that it lost the disk under the name that it had before an undelete.
         if let Some(previous) = manager.disks.get_all().into_iter().find(|disk| disk.id() == head.id) {
             drop(previous.confirm_ownership().await);

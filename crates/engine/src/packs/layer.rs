@@ -130,6 +130,10 @@ impl Layer {
         self.blocks.iter().map(|(block, data)| (*block, data.clone()))
     }
 
+    pub fn iter_block_data(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.blocks.iter().map(|(block, data)| (*block, &data[..]))
+    }
+
     pub fn iter_fragments(&self, chunks: Range<u32>) -> impl Iterator<Item = (u32, Fragment)> {
         self.fragments.range(chunks).flat_map(|(chunk, fragments)| fragments.iter().map(|fragment| (*chunk, *fragment)))
     }

@@ -170,7 +170,24 @@ pub(crate) fn can_resume(head: &Head, attachment_id: AttachmentId) -> bool {
 
 /// Resumes the head's attachment if `attachment` has its id. Rule `OpenOnlyAfterRecovery`: the head is released.
 pub(crate) fn wake_disk(head: &mut Head, holder: Holder, attachment: Attachment) {
+    assert!(attachment.id != head.attachment_id || head.is_resumable, "ResumeOnlyAfterSleep: disk {}", head.id);
     replace_attachment(head, attachment);
+    begin_epoch(head, holder);
+}
+
+/// Returns whether the next process may continue `attachment` from its write journal: the previous one has suspended
+/// the disk, or could have re-attached it. Rules `CompareJournalAttachment`, `CompareJournalNonce` and
+/// `ResumeOnlySuspendedSleep`.
+pub(crate) fn can_resume_from_journal(head: &Head, attachment: Attachment) -> bool {
+    let is_suspended = can_resume(head, attachment.id) && head.suspended_by.is_some();
+    head.state == DiskState::Live && (is_suspended || check_reattachment(head, attachment) == Reattachment::Allowed)
+}
+
+/// The head is released, and keeps its watermark, and so the packs that the journal names. Rule
+/// `ReplaceNonceOnResumption`: with `wake_nonce`, no earlier version of the journal matches it.
+pub(crate) fn resume_from_journal(head: &mut Head, holder: Holder, attachment: Attachment, wake_nonce: u64) {
+    assert!(can_resume_from_journal(head, attachment), "disk {} cannot resume {attachment:?}", head.id);
+    replace_attachment(head, Attachment { wake_nonce, ..attachment });
     begin_epoch(head, holder);
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use wakedisk_format::{DiskState, Head, PackPosition, Reservation, Snapshot};
 
+use super::head::may_be_reattached;
 use super::{Violation, check_rule};
 
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
@@ -57,10 +58,8 @@ fn check_fencing(old: &Head, new: &Head) -> Result<(), Violation> {
             check_rule(!old.is_resumable, "SkipSleepingDiskOnReattach")?;
         }
         (Some(_), true) => {
-            // Only the holder's own sleep raises the watermark to the next epoch.
-            let is_handover =
-                old.holder.is_some() && old.watermark.epoch < new.epoch && new.watermark.epoch == new.epoch;
-            check_rule(!has_same_id || old.is_resumable || is_handover, "ResumeOnlyAfterSleep")?;
+            // A hand-over, or a resumption after a crash, continues an attachment that has not slept.
+            check_rule(!has_same_id || old.is_resumable || may_be_reattached(old), "ResumeOnlyAfterSleep")?;
         }
         (None, true) => check_rule(!has_same_nonce, "ReplaceWakeNonceInMaintenance")?,
         (None, false) => {}
@@ -187,7 +186,11 @@ mod tests {
         sleep_disk(head);
     };
     const RESTORE: Edit = |head| restore_snapshot(head, 1.into(), get_attachment(2));
-    const RESUME: Edit = |head| wake_disk(head, get_holder(2), Attachment { wake_nonce: 2, ..get_attachment(1) });
+    const RESUME: Edit = |head| resume_from_journal(head, get_holder(2), get_attachment(1), 2);
+    const MAINTAINED: Edit = |head| {
+        RECOVERED(head);
+        publish_maintenance(head, get_manifest(7), 1);
+    };
 
     #[test]
     fn release_keeps_a_snapshot_that_only_a_later_version_has_marked() {
@@ -211,6 +214,7 @@ mod tests {
             (RECOVERED, |head| reattach_disk(head, get_holder(2), get_attachment(1))),
             (RECOVERED, |head| wake_disk(head, get_holder(2), get_attachment(2))),
             (SUSPENDED, RESUME),
+            (RECOVERED, RESUME),
             (SUSPENDED, end_attachment),
             (SUSPENDED, |head| publish_maintenance(head, get_manifest(6), 2)),
             (sleep_disk, RESTORE),
@@ -285,7 +289,7 @@ mod tests {
             (AWAKE, |head| head.snapshots[0].manifest = get_manifest(6), "RetainPreviousManifests"),
             (AWAKE, |head| head.snapshots[0].generation += 1, "a snapshot is immutable"),
             (AWAKE, |head| head.snapshots[1].name = "other".parse().ok(), "a snapshot's name is only removed"),
-            (RECOVERED, RESUME, "ResumeOnlyAfterSleep"),
+            (MAINTAINED, RESUME, "ResumeOnlyAfterSleep"),
             (RECOVERED, |head| head.is_resumable = true, "only a sleep makes an attachment resumable"),
             (sleep_disk, |head| wake_disk(head, get_holder(2), get_attachment(1)), "SkipSleepingDiskOnReattach"),
             (sleep_disk, |head| publish_maintenance(head, get_manifest(6), 1), "ReplaceWakeNonceInMaintenance"),

@@ -63,7 +63,7 @@ impl Lease {
 
 /// Returns the time from which a recoverer may release the log's disks. `observed_at` is when it first saw the last
 /// `Active` version of `descriptor`, or any later version. Rules `WaitForLeaseExpiry` and `AbandonBeforeOwnRecovery`:
-/// only the log's own host can know that the lease `is_revoked`.
+/// only the log's own process, or one with its write journal, can know that the lease `is_revoked`.
 pub(crate) fn compute_lease_expiry(descriptor: &LogDescriptor, observed_at: Duration, is_revoked: bool) -> Duration {
     let milliseconds = descriptor.lease_milliseconds;
     let milliseconds = milliseconds.checked_sub(LEASE_OFFSET_MILLISECONDS).unwrap_or(milliseconds);

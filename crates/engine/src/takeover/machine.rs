@@ -121,8 +121,8 @@ impl Machine<'_> {
         let now = self.recoverer.environment.get_boot_time();
         let is_claim_over = now >= stored.observed_at + claim_duration
             || stored.descriptor.claim.as_ref().is_some_and(|claim| claim.is_stalled);
-        // The log's own host has no lease to wait out, so it does not defer to a claim.
-        if is_claim_over || self.is_own || self.goal == Goal::Abandon {
+        // The log's own host, or its successor, has no lease to wait out, so it does not defer to a claim.
+        if is_claim_over || self.is_lease_revoked() || self.goal == Goal::Abandon {
             State::Claiming(stored)
         } else {
             State::Following(stored)
@@ -131,7 +131,11 @@ impl Machine<'_> {
 
     fn get_lease_end(&self, stored: &StoredDescriptor) -> Duration {
         let lease_start = self.takeover.lease_start.lock().unwrap_or(stored.observed_at);
-        compute_lease_expiry(&stored.descriptor, lease_start, self.is_own)
+        compute_lease_expiry(&stored.descriptor, lease_start, self.is_lease_revoked())
+    }
+
+    fn is_lease_revoked(&self) -> bool {
+        self.is_own || self.recoverer.recoveries.exited_writers.lock().contains(&self.takeover.log_id)
     }
 
     fn describe_claim(&self) -> Claim {

@@ -93,6 +93,8 @@ pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<(LogId, Goal), Arc<Takeover>>>,
     running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
     known_hosts: watcher::KnownHosts,
+    /// The logs of earlier processes of this machine that are known to have exited.
+    exited_writers: Mutex<BTreeSet<LogId>>,
     pub pending_evictions: evictions::PendingEvictions,
     /// The memory of the indexes of all takeovers.
     index_bytes: Arc<AtomicU64>,
@@ -108,6 +110,7 @@ impl Default for Recoveries {
             running: Mutex::default(),
             running_clean_ups: Mutex::default(),
             known_hosts: Default::default(),
+            exited_writers: Mutex::default(),
             pending_evictions: Default::default(),
             index_bytes: Arc::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
@@ -142,6 +145,11 @@ impl Recoverer {
     /// Starts a takeover, or joins the one that this host is running with the same log and goal.
     pub fn start_takeover(self: &Arc<Self>, request: TakeoverRequest) -> Arc<Takeover> {
         self.register_takeover(request, true)
+    }
+
+    /// Lets the takeovers of `log_id` skip the wait for its lease, which no process can use any more.
+    pub fn record_exited_writer(&self, log_id: LogId) {
+        self.recoveries.exited_writers.lock().insert(log_id);
     }
 
     /// Ends a takeover whose log has had another heartbeat. Returns false if more than failure detection requested it.

@@ -119,6 +119,26 @@ impl Recoverer {
         });
     }
 
+    /// Takes over the log that holds `stored`, for the holder or its successor. Returns the next version of the head to
+    /// examine, or `None` if the attachment is evicted. Sets `recovered_log` if that version may still name the log.
+    pub async fn release_attachment(
+        self: &Arc<Self>,
+        stored: StoredHead,
+        recovered_log: &mut Option<LogId>,
+    ) -> Result<Option<StoredHead>> {
+        match self.release_disk(&stored, None, None, DamagePolicy::Fail).await {
+            // Each attempt has waited for the log stores.
+            Err(EngineError::LogUnavailable(_)) => Ok(Some(stored)),
+            Err(error) => Err(error),
+            Ok(Release::HeadChanged(changed)) => Ok(Some(*changed)),
+            Ok(Release::LogRecovered(log)) if log.is_evicted(stored.head.attachment_id) => Ok(None),
+            Ok(Release::LogRecovered(_)) => {
+                *recovered_log = stored.head.holder.map(|holder| holder.log_id);
+                self.heads.read_existing_head(Class::Control.into(), &stored.key).await.map(Some)
+            }
+        }
+    }
+
     /// Only the head counts: another host may have released the disk, and deleted the slots, meanwhile.
     async fn check_repair(&self, stored: &StoredHead, log_id: LogId, result: Result<LogDescriptor>) -> Result<Release> {
         let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;

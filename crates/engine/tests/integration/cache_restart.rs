@@ -33,6 +33,24 @@ async fn restores_the_cache_after_each_shutdown() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restores_the_cache_after_each_crash_unless_an_earlier_release_can_write_to_the_bucket() {
+    for is_finalized in [true, false] {
+        let cluster = create_cluster(MemoryStore::new(), Some(Arc::default()), 0);
+        let mut host = cluster.start_configured_host(|config| config.is_new_bucket_finalized = is_finalized).await;
+        let image = host.create_filled_disk("disk", 1024).await;
+        for _ in 0..2 {
+            sleep_seconds(2).await;
+            host.process.crash();
+            host = cluster.start_host().await;
+            sleep_seconds(1).await;
+            assert_eq!(host.get_metric("cache_bytes") >= f64::from(4 << 20), is_finalized);
+        }
+        image.assert_equal(&*host.wake_disk("disk").await).await;
+        assert_eq!(host.get_metric("cache_misses") == 0.0, is_finalized);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn discards_the_cache_on_a_diverged_copy_of_the_bucket() {
     let original = create_cluster(MemoryStore::new(), Some(Arc::default()), 0);
     let creator = original.start_host().await;
@@ -55,6 +73,8 @@ async fn discards_the_cache_on_a_diverged_copy_of_the_bucket() {
         let restored_bytes = host.get_metric("cache_bytes");
         expected.assert_equal(&*host.wake_disk("disk").await).await;
         assert_eq!(restored_bytes, 0.0);
+        // The next copy gets the same header.
+        host.process.crash();
     }
 }
 

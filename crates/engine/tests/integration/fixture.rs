@@ -19,6 +19,7 @@ use wakedisk_engine::{
     FsckReport, GcConfig, GcOptions, GcReport, KEY_SIZE, KeyStoreAccess, Peer, Peers, SecretKey, SleepOutcome,
     WakeMode,
 };
+use wakedisk_journal::{Budget, WriteJournal};
 use wakedisk_store::{Backend, StoreError};
 use wakedisk_test_support::{
     Connection, Fault, LogServerConnections, LogServers, MemoryStore, Method, Process, ProcessOptions, ZoneConnections,
@@ -349,6 +350,43 @@ impl Host {
             None
         });
         requests
+    }
+}
+
+/// The write journal of one attachment, which outlives its host.
+#[derive(Clone)]
+pub struct Journal {
+    pub storage: wakedisk_journal::MemoryStorage,
+    pub budget: Arc<Budget>,
+    name: DiskName,
+    attachment_id: AttachmentId,
+}
+
+impl Journal {
+    pub fn start(disk: &Disk) -> Self {
+        Self::start_with_budget(disk, Budget::new(1 << 30))
+    }
+
+    pub fn start_with_budget(disk: &Disk, budget: Arc<Budget>) -> Self {
+        let storage = wakedisk_journal::MemoryStorage::default();
+        disk.start_journal(Box::new(storage.clone()), budget.clone(), Vec::new());
+        Self { storage, budget, name: disk.name().clone(), attachment_id: disk.attachment_id() }
+    }
+
+    /// The resumption runs in the process of `host`, and starts now. It returns `None` if that crashes.
+    pub fn start_resumption(
+        &self,
+        host: &Host,
+    ) -> impl Future<Output = Option<Result<Arc<Disk>, EngineError>>> + use<> {
+        let journal = WriteJournal::open(Box::new(self.storage.clone()), self.budget.clone(), self.attachment_id);
+        let (engine, name) = (host.engine.clone(), self.name.clone());
+        host.process.run(async move {
+            engine.resume_disk(&name, journal.map_err(|error| EngineError::Conflict(error.to_string()))?).await
+        })
+    }
+
+    pub async fn resume_disk(&self, host: &Host) -> Result<Arc<Disk>, EngineError> {
+        self.start_resumption(host).await.unwrap()
     }
 }
 

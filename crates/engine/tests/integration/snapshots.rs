@@ -1,9 +1,9 @@
 //! Snapshots, restores, resizing and deletion.
 
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::EngineError;
 
-use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Image, parse_name};
+use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Image, Journal, parse_name};
 
 #[tokio::test(start_paused = true)]
 async fn restores_unflushed_writes_and_size_of_awake_snapshot() {
@@ -62,16 +62,20 @@ async fn ends_the_attachment_on_restore_and_resize_but_not_on_snapshot_or_compac
     let image = host.create_filled_disk("disk", 200).await;
     host.update_disk("disk", &image, 0..150).await;
     for operation in ["compact", "snapshot", "resize", "restore"] {
-        let attachment_id = host.wake_disk("disk").await.attachment_id();
-        host.sleep_disk("disk").await;
+        let journal = Journal::start(&*host.wake_disk("disk").await);
+        host.engine.suspend_disk(&name).await.unwrap();
+        if matches!(operation, "resize" | "restore") {
+            host.engine.end_attachment(&name, None, false).await.unwrap();
+        }
         match operation {
             "compact" => assert!(host.collect_garbage().await.moved_bytes > 0),
             "snapshot" => host.create_snapshot("disk", "snapshot").await,
             "resize" => drop(host.engine.resize_disk(&name, 2 * DISK_SIZE).await.unwrap()),
             _ => drop(host.engine.restore_snapshot(&name, &parse_name("snapshot")).await.unwrap()),
         }
-        let is_resumed = host.engine.wake_disk(&name, WakeMode::Resume(attachment_id)).await.is_ok();
+        let is_resumed = journal.resume_disk(&host).await.is_ok();
         assert_eq!(is_resumed, matches!(operation, "compact" | "snapshot"), "operation={operation}");
+        host.sleep_disk("disk").await;
     }
 }
 

@@ -5,7 +5,7 @@ use wakedisk_engine::{EngineError, WakeMode};
 
 use wakedisk_test_support::{Fault, Method};
 
-use crate::fixture::{Cluster, Gate, Host, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Host, Journal, parse_name, sleep_seconds};
 
 /// Loses the response to the next swap of a head, and every commit. Holds later requests for heads until the gate opens.
 fn lose_swap_response(host: &Host) -> Gate {
@@ -31,6 +31,7 @@ async fn suspension_whose_response_is_lost_succeeds_after_a_compaction() {
     let (host, peer, name) = (cluster.start_host().await, cluster.start_host().await, parse_name("disk"));
     let mut image = host.create_filled_disk("disk", 200).await;
     let disk = host.wake_disk("disk").await;
+    let journal = Journal::start(&disk);
     image.write_blocks(&disk, 0..150).await;
     let gate = lose_swap_response(&host);
     let compact = async {
@@ -40,7 +41,7 @@ async fn suspension_whose_response_is_lost_succeeds_after_a_compaction() {
         gate.open();
     };
     tokio::join!(host.engine.suspend_disk(&name), compact).0.unwrap();
-    image.assert_equal(&peer.engine.wake_disk(&name, WakeMode::Resume(disk.attachment_id())).await.unwrap()).await;
+    image.assert_equal(&journal.resume_disk(&peer).await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -75,11 +76,12 @@ async fn compaction_preserves_a_suspension() {
     let (host, peer, name) = (cluster.start_host().await, cluster.start_host().await, parse_name("disk"));
     let mut image = host.create_filled_disk("disk", 200).await;
     let disk = host.wake_disk("disk").await;
+    let journal = Journal::start(&disk);
     image.write_blocks(&disk, 0..150).await;
     host.engine.suspend_disk(&name).await.unwrap();
     assert!(peer.collect_garbage().await.moved_bytes > 0);
     assert!(matches!(peer.engine.wake_disk(&name, WakeMode::Normal).await, Err(EngineError::Suspended(_))));
-    image.assert_equal(&host.engine.wake_disk(&name, WakeMode::Resume(disk.attachment_id())).await.unwrap()).await;
+    image.assert_equal(&journal.resume_disk(&host).await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]

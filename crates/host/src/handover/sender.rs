@@ -419,6 +419,8 @@ impl Mover {
         let drain_time = started_at.elapsed();
         let head = exports.engine.hand_over_disk(export.disk().name(), self.target.clone()).await;
         exports.remove_export(&export);
+        // The successor creates its own, for the head's new wake nonce.
+        exports.remove_journal(export.disk().attachment_id()).await;
         let cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
         let message =
             Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket, cache_entries }));

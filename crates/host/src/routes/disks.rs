@@ -277,11 +277,11 @@ async fn apply_limits(daemon: &Daemon, name: &DiskName, limits: Limits) -> HostR
             daemon.run_query(async { HostResult::Ok(daemon.engine.get_unpurged_disk(name).await.is_some()) }).await?;
         daemon.engine.check_request_scope()?;
         match daemon.exports.get_export(name) {
-            Some(export) if export.get_phase() == Phase::Closing => {
+            Some(export) if matches!(export.get_phase(), Phase::Closing | Phase::Suspending) => {
                 return Err(HostError::new(ErrorKind::Conflict, format!("disk {name} is going to sleep")));
             }
             Some(export) if is_owned => {
-                export.device.limiter.set_limits(limits);
+                export.set_limits(limits);
                 return Ok(limits);
             }
             _ => {}

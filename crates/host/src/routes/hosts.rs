@@ -40,6 +40,8 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     let stalled_count =
         daemon.engine.get_open_disks().iter().filter(|disk| disk.get_status().stall_reason.is_some()).count();
     let is_store_failing = daemon.engine.get_store_error().is_some();
+    let (budget, disks) = (&daemon.exports.journal_budget, daemon.engine.get_open_disks());
+    let unprotected_count = disks.iter().filter(|disk| !disk.has_complete_journal()).count();
     let gauges = [
         ("draining", "1 if the host is drained or shutting down", f64::from(host.state == HostState::Draining)),
         ("cordoned", "1 if the host is cordoned", f64::from(daemon.exports.cordon.is_set())),
@@ -50,9 +52,17 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
         ),
         ("store_failing", "1 if requests to the object store are failing", f64::from(is_store_failing)),
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),
+        ("journal_bytes", "The tmpfs space of the write journals", budget.get_used_bytes() as f64),
+        (
+            "unprotected_disks",
+            "Awake disks whose write journal lacks writes, so that a crash would end their guests",
+            unprotected_count as f64,
+        ),
     ];
     let mut samples = daemon.engine.get_metrics();
     samples.extend(daemon.backup.iter().flat_map(|backup| backup.get_metrics()));
+    let overflow_count = budget.get_overflow_count();
+    samples.push(Metric::from_count("journal_overflows", "Times that a write journal had no space", overflow_count));
     samples.extend(gauges.map(|(name, help, value)| Metric::from_gauge(name, help, value)));
     ([(CONTENT_TYPE, crate::metrics::METRICS_CONTENT_TYPE)], daemon.metrics.encode_text(samples))
 }

@@ -30,8 +30,14 @@ pub struct RequestGate {
 pub async fn wait_for_disks(State(daemon): State<Arc<Daemon>>, request: Request, next: Next) -> HostResult<Response> {
     let is_query = request.method().is_safe();
     let probed_id = request.uri().path().strip_prefix("/v1/host/attachments/").and_then(|text| text.parse().ok());
-    if is_query && probed_id.is_some_and(|id| daemon.exports.incoming_attachments.lock().contains(&id)) {
-        // The predecessor re-attaches its disks after a takeover, but can no longer answer for them. The attachment's id
+    let is_starting = request.extensions().get().is_some_and(|gate: &RequestGate| !gate.is_ready.is_cancelled());
+    let is_expected = |id| {
+        let exports = &daemon.exports;
+        [&exports.incoming_attachments, &exports.pending_resumptions].iter().any(|ids| ids.lock().contains(&id))
+            || is_starting && exports.list_attachments().contains(&id)
+    };
+    if is_query && probed_id.is_some_and(is_expected) {
+        // The predecessor re-attaches its disks after a takeover, or this process resumes them. The attachment's id
         // identifies this host, whichever of its processes the binding names.
         daemon.run_query(daemon.engine.probe_store()).await?;
         return Ok(([(CHECKS_PEERS_HEADER, "1")], StatusCode::NO_CONTENT).into_response());

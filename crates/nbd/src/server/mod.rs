@@ -64,7 +64,7 @@ impl Server {
         let export =
             Arc::new(Export { name: export_name.to_owned(), device, transmission_lock: TransmissionLock::default() });
         let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
-            serve_connection(export.clone(), connection, shutdown)
+            export.device.get_guest_scope().instrument(serve_connection(export.clone(), connection, shutdown))
         })?;
         Ok(Self { uri: format_unix_uri(export_name, listener.path()), listener })
     }

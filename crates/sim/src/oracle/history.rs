@@ -73,6 +73,13 @@ impl History {
         }
     }
 
+    /// The writes of a process that has ended have taken effect by `now`, or never will.
+    pub fn end_writes_in_flight(&mut self, now: Time) {
+        for version in self.cells.iter_mut().flatten() {
+            version.write.end = version.write.end.min(now);
+        }
+    }
+
     pub fn acknowledge_flush(&mut self, flush: Range<Time>) {
         self.acknowledged.push(flush);
     }

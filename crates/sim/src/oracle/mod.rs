@@ -178,26 +178,32 @@ impl DiskOracle {
         Ok(self.sessions.len() - 1)
     }
 
-    /// A guest that reconnects after a restart assumes that none of its completed writes is lost.
-    pub fn record_resumption(&mut self, index: SessionIndex) -> Result<(), String> {
-        let Some(previous) = self.find_predecessor(index) else { return Ok(()) };
-        let attachment_id = self.sessions[index].attachment_id;
-        if self.sessions[previous].attachment_id != attachment_id {
-            let is_older =
-                |other: &Session| other.attachment_id == attachment_id && other.epoch < self.sessions[previous].epoch;
-            if self.sessions.iter().any(is_older) {
-                return Err("an attachment was resumed after another guest had opened the disk".to_owned());
-            }
-            // The attachment's guest has not written anything yet.
-            return Ok(());
-        }
-        let wake = self.get_wake_start(&self.sessions[index])..self.sessions[index].opened_at;
-        if self.is_restored_since(&self.sessions[previous], wake.start) {
+    /// Returns the session that has `attachment_id` already. Its guest reconnects, and assumes that none of its completed
+    /// writes is lost.
+    pub fn resume_session(
+        &mut self,
+        wake: AttemptIndex,
+        attachment_id: AttachmentId,
+    ) -> Result<Option<SessionIndex>, String> {
+        let Some(index) = self.sessions.iter().position(|session| session.attachment_id == attachment_id) else {
+            return Ok(None);
+        };
+        let (started_at, now) = (self.attempts[wake].window.start, self.advance_time());
+        if self.list_successors(&self.sessions[index]).any(|next| next.opened_at < started_at) {
+            return Err("an attachment was resumed after another guest had opened the disk".to_owned());
+        } else if self.is_restored_since(&self.sessions[index], started_at) {
             return Err("an attachment was resumed after a restore".to_owned());
         }
-        self.sessions[previous].cuts.open_window(wake.start);
-        self.get_history(previous).acknowledge_flush(wake);
-        Ok(())
+        self.discard_attempt(wake);
+        self.sessions[index].history.iter_mut().for_each(|history| history.end_writes_in_flight(now));
+        Ok(Some(index))
+    }
+
+    /// Whether an operation other than `resumption` may have taken the disk from the session of `attachment_id`.
+    pub fn may_have_ended(&mut self, resumption: AttemptIndex, attachment_id: AttachmentId) -> bool {
+        self.discard_attempt(resumption);
+        let index = self.sessions.iter().position(|session| session.attachment_id == attachment_id);
+        index.is_none_or(|index| self.is_contested(index))
     }
 
     /// Whether a restore certainly replaced the content of `session` before `end`.

@@ -20,9 +20,10 @@ use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{AttachmentId, Disk, EngineConfig, KeyStoreAccess};
 use wakedisk_format::{KEY_SIZE, SecretKey};
 use wakedisk_host::{
-    AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, GuestSocket, SocketOptions, Sockets,
-    TokenTable, build_router,
+    AcceptedTokens, Daemon, DaemonConfig, DaemonDependencies, DetachedSocket, ExportDescription, GuestSocket,
+    SocketOptions, Sockets, TokenTable, build_router,
 };
+use wakedisk_journal::Storage;
 use wakedisk_store::{Environment, Pool};
 use wakedisk_test_support::{Connection, MemoryStore, Process, ZoneConnections, Zones};
 
@@ -33,9 +34,9 @@ const TOKEN_SCOPES: &[(&str, &str)] =
 pub struct MockSocket {
     /// A close waits while a test holds this.
     pub close_gate: tokio::sync::Mutex<()>,
-    pub saved_record: Mutex<String>,
-    /// The attachment whose record is listed, and can be claimed.
-    pub resumable_attachment: Mutex<Option<AttachmentId>>,
+    /// The encoded description of the disk that was suspended last.
+    pub preserved_description: Mutex<String>,
+    pub journals: Mutex<BTreeMap<AttachmentId, wakedisk_journal::MemoryStorage>>,
 }
 
 #[async_trait]
@@ -65,14 +66,9 @@ impl GuestSocket for MockSocket {
     async fn detach(&self) -> DetachedSocket {
         DetachedSocket::Nbd(Default::default())
     }
-
-    async fn save_record(self: Arc<Self>, text: String) -> anyhow::Result<()> {
-        *self.saved_record.lock() = text;
-        Ok(())
-    }
 }
 
-/// Serves every disk with one socket. Has a resume record of `disk`, which must stay for the next process.
+/// Serves every disk with one socket.
 struct MockSockets(Arc<MockSocket>);
 
 #[async_trait]
@@ -91,19 +87,25 @@ impl Sockets for MockSockets {
         Ok(self.0.clone())
     }
 
-    async fn list_records(&self) -> anyhow::Result<Vec<AttachmentId>> {
-        Ok(Vec::from_iter(*self.0.resumable_attachment.lock()))
+    async fn list_journals(&self) -> anyhow::Result<Vec<AttachmentId>> {
+        Ok(self.0.journals.lock().keys().copied().collect())
     }
 
-    async fn read_record(&self, _: AttachmentId) -> anyhow::Result<String> {
-        Ok(r#"{"disk": "disk", "protocol": "nbd", "limits": {}, "store": "memory", "generation": 0}"#.to_owned())
+    async fn create_journal(&self, id: AttachmentId, _: usize) -> anyhow::Result<Box<dyn Storage>> {
+        Ok(Box::new(self.0.journals.lock().entry(id).insert_entry(Default::default()).get().clone()))
     }
 
-    async fn claim_record(&self, _: AttachmentId) -> anyhow::Result<()> {
-        self.0.resumable_attachment.lock().take().map(drop).ok_or_else(|| anyhow::anyhow!("the record was claimed"))
+    async fn open_journal(&self, id: AttachmentId, _: usize) -> anyhow::Result<Option<Box<dyn Storage>>> {
+        Ok(self.0.journals.lock().get(&id).map(|storage| Box::new(storage.clone()) as _))
     }
 
-    async fn release_record(&self, _: AttachmentId) -> anyhow::Result<()> {
+    async fn preserve_journal(&self, _: AttachmentId, description: ExportDescription, _: u64) -> anyhow::Result<()> {
+        *self.0.preserved_description.lock() = String::from_utf8(description.encode())?;
+        Ok(())
+    }
+
+    async fn remove_journal(&self, id: AttachmentId) -> anyhow::Result<()> {
+        self.0.journals.lock().remove(&id);
         Ok(())
     }
 }
@@ -186,6 +188,19 @@ pub struct Host {
     pub zone_connections: ZoneConnections,
 }
 
+impl Host {
+    /// Leaves the new disk `name` and its journal as the graceful stop of an earlier process would.
+    pub async fn create_suspended_disk(&self, name: &str, size: u64) -> AttachmentId {
+        self.client.create_disk(name, size).await.unwrap();
+        self.client.wake_disk(name, &Default::default()).await.unwrap();
+        let export = self.daemon.exports.get_export(&name.parse().unwrap()).unwrap();
+        export.suspend().await;
+        self.daemon.engine.suspend_disk(export.disk().name()).await.unwrap();
+        self.daemon.exports.remove_export(&export);
+        export.disk().attachment_id()
+    }
+}
+
 impl Cluster {
     /// Returns a cluster with another store on the same network.
     pub fn create_neighbour(&self) -> Self {
@@ -224,6 +239,7 @@ impl Cluster {
             tls_ca: None,
             is_cleartext_allowed: true,
             max_awake_disks: 100,
+            journal_size: 1 << 30,
             default_limits: Default::default(),
             backup: self.backup.clone(),
         };

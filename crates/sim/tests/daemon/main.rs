@@ -24,8 +24,7 @@ mod transfer_limits;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use wakedisk_api::{ApiError, ErrorKind, ExportRequest, HostState, WakeRequest};
-use wakedisk_engine::WakeMode;
+use wakedisk_api::{ErrorKind, ExportRequest, HostState, WakeRequest};
 use wakedisk_host::resume_export;
 use wakedisk_test_support::{Fault, Zones};
 
@@ -41,18 +40,17 @@ async fn create_awake_disk(host: &Host, name: &str) {
 #[tokio::test(start_paused = true)]
 async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
     for is_shutdown in [false, true] {
-        let ([Host { daemon, .. }], name) = (Cluster::default().start_hosts().await, "disk".parse().unwrap());
-        daemon.engine.create_disk(&name, DISK_SIZE).await.unwrap();
-        let attachment_id = daemon.engine.wake_disk(&name, WakeMode::Normal).await.unwrap().attachment_id();
-        daemon.engine.suspend_disk(&name).await.unwrap();
+        let ([host], name) = (Cluster::default().start_hosts().await, "disk".parse().unwrap());
+        let (attachment_id, daemon) = (host.create_suspended_disk("disk", DISK_SIZE).await, &host.daemon);
 
         if is_shutdown {
             daemon.exports.begin_shutdown()
         } else {
             daemon.exports.set_draining(true)
         }
-        let error: ApiError = resume_export(&daemon.exports, attachment_id).await.unwrap_err().downcast().unwrap();
-        assert_eq!(error.kind, ErrorKind::HostUnavailable, "is_shutdown={is_shutdown} error={error}");
+        let error = resume_export(&daemon.exports, attachment_id).await.unwrap_err().into_api_error();
+        assert_eq!(error.kind, ErrorKind::Busy, "is_shutdown={is_shutdown} error={error}");
+        assert!(host.socket.journals.lock().contains_key(&attachment_id));
         assert!(daemon.engine.get_disk_info(&name).await.unwrap().suspended_by.is_some());
     }
 }

@@ -7,7 +7,6 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ApiError, DiskState, ErrorKind, Limits, Protocol, SleepQuery, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_engine::WakeMode;
 use wakedisk_host::{resume_exports, shut_down};
 use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, Method};
@@ -159,14 +158,10 @@ async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_h
 
 #[tokio::test(start_paused = true)]
 async fn resumption_that_a_drain_refused_follows_its_undo() {
-    let ([Host { daemon, client, socket, .. }], name) =
-        (start_fast_hosts(&Cluster::default()).await, "disk".parse().unwrap());
-    daemon.engine.create_disk(&name, DISK_SIZE).await.unwrap();
-    let attachment_id = daemon.engine.wake_disk(&name, WakeMode::Normal).await.unwrap().attachment_id();
-    daemon.engine.suspend_disk(&name).await.unwrap();
-    *socket.resumable_attachment.lock() = Some(attachment_id);
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    let (attachment_id, Host { daemon, client, .. }) = (host.create_suspended_disk("disk", DISK_SIZE).await, &host);
     daemon.exports.set_draining(true);
-    resume_exports(daemon.exports.clone()).await.unwrap();
+    resume_exports(daemon.exports.clone()).await.unwrap().await;
     assert_eq!(run_at_step(1, client.get_disk_status("disk")).await.unwrap().disk.state, DiskState::Suspended);
     client.cancel_drain().await.unwrap();
     sleep(STEP_DELAY).await;
@@ -246,7 +241,7 @@ async fn stalled_wake_of_another_disk_does_not_delay_the_suspension_of_a_file() 
         (request.method == Method::Put && request.key.starts_with("heads/other/")).then(|| fault.clone())
     });
     let read_record = async {
-        let record = host.socket.saved_record.lock().clone();
+        let record = host.socket.preserved_description.lock().clone();
         gate.cancel();
         record
     };

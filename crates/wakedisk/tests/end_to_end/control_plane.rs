@@ -184,9 +184,9 @@ async fn example_starts_the_guests_of_an_interrupted_wake_and_of_a_rebooted_host
         run_json(&fixture, 0, &format!("create {name} --size 1G --label fleet=agents"));
         host.client().wake_disk(name, &WakeRequest::default()).await.unwrap()
     };
-    let attachment = wake_agent("agent-suspended").await;
+    wake_agent("agent-suspended").await;
     assert!(host.terminate().await.unwrap().success());
-    fs::remove_file(&crate::restart::read_resume_records(&attachment)[0].0).unwrap();
+    host.power_off();
     host.restart().await.unwrap();
     wake_agent("agent-awake").await;
 

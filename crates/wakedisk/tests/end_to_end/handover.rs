@@ -105,11 +105,12 @@ async fn continues_partly_received_requests_and_partly_sent_replies() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn guest_is_refused_after_a_crash_of_the_successor() {
+async fn guest_is_refused_after_a_power_loss_under_the_successor() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
     fixture.get_host(0).upgrade().await.unwrap();
     client.write(1 << 20, DATA).await.unwrap();
+    fixture.get_host(0).power_off();
     fixture.get_host(0).restart().await.unwrap();
     client.flush().await.unwrap_err();
     assert_refused(&attachment);

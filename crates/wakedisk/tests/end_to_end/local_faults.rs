@@ -1,4 +1,4 @@
-//! Faults of a host's own machine and configuration: its log, socket directory, descriptors and resume records.
+//! Faults of a host's own machine and configuration: its log, socket directory, descriptors and write journals.
 
 use std::fs;
 use std::process::Command;
@@ -11,7 +11,7 @@ use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
-use crate::restart::{DATA, assert_refused, connect_client, read_resume_records, wait_until_resumed, write_unflushed};
+use crate::restart::{DATA, assert_refused, connect_client, wait_until_resumed, write_unflushed};
 
 async fn assert_restart_resumes(fixture: &Fixture, attachment: &Attachment) {
     fixture.get_host(0).restart().await.unwrap();
@@ -81,9 +81,10 @@ async fn host_near_its_descriptor_limit_refuses_wakes() {
 }
 
 #[tokio::test]
-async fn stop_waits_for_a_descriptor_for_the_resume_record() {
+async fn stop_waits_for_a_descriptor_for_the_header_of_a_deleted_journal() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    fs::remove_file(&fixture.get_host(0).list_journals()[0]).unwrap();
     let process = fixture.get_host(0).get_process();
     let set_limit = |limit| prlimit(Pid::from_raw(process.pid().strict_as::<i32>()), Resource::Nofile, limit).unwrap();
     // The standard streams use all of this limit. The suspension uses the store connections that are already open.
@@ -92,9 +93,9 @@ async fn stop_waits_for_a_descriptor_for_the_resume_record() {
     let log_path = fixture.get_host(0).get_socket_directory().with_file_name("host.log");
     let is_waiting = async || {
         assert_eq!(process.get_exit_status(), None, "{}", process.read_log_tail());
-        fs::read_to_string(&log_path).unwrap().contains("waiting for a free file descriptor to save a resume record")
+        fs::read_to_string(&log_path).unwrap().contains("waiting for a free file descriptor to save the header")
     };
-    wait_until("the first attempt to save the record", is_waiting).await;
+    wait_until("the first attempt to save the header", is_waiting).await;
     set_limit(original_limit);
     assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert_restart_resumes(&fixture, &attachment).await;
@@ -110,13 +111,9 @@ async fn resumption_waits_for_a_descriptor_for_the_socket() {
     let fault = Fault::new(FaultKind::SlowDown).with_key_containing(format!("heads/{}", attachment.disk));
     control.add_fault(&fault).await.unwrap();
     host.restart().await.unwrap();
-    let has_record = || {
-        fs::read_dir(host.get_socket_directory())
-            .unwrap()
-            .flatten()
-            .any(|entry| entry.path().extension().is_some_and(|extension| extension == "resume"))
-    };
-    wait_until("the claim of the record", async || !has_record()).await;
+    let maps_path = format!("/proc/{}/maps", host.get_process().pid());
+    wait_until("the opening of the journal", async || fs::read_to_string(&maps_path).unwrap().contains(&attachment.id))
+        .await;
     assert_refused(&attachment);
     let pid = Pid::from_raw(host.get_process().pid().strict_as::<i32>());
     let set_limit = |limit| prlimit(pid, Resource::Nofile, limit).unwrap();
@@ -135,7 +132,7 @@ async fn resumption_waits_for_a_descriptor_for_the_socket() {
 }
 
 #[tokio::test]
-async fn start_with_another_store_keeps_the_resume_records() {
+async fn start_with_another_store_keeps_the_journals() {
     let (fixture, other) = tokio::join!(Fixture::start(StoreKind::DevStore, 1), Fixture::start(StoreKind::DevStore, 0));
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
     assert!(fixture.get_host(0).terminate().await.unwrap().success());
@@ -146,18 +143,19 @@ async fn start_with_another_store_keeps_the_resume_records() {
         command.args(["--store", store_url, "--socket-dir"]).arg(attachment.socket_path.parent().unwrap());
         let (process, _) = start_host(command, &endpoint_fixture.cluster.directory().join("host.log")).await;
         assert!(process.terminate(TIMEOUT).await.unwrap().success());
-        assert_eq!(read_resume_records(&attachment).len(), 1, "{store_url}");
+        assert_eq!(fixture.get_host(0).list_journals().len(), 1, "{store_url}");
     }
     assert_restart_resumes(&fixture, &attachment).await;
 }
 
 #[tokio::test]
-async fn outdated_resume_record_neither_resumes_a_disk_nor_ends_its_current_attachment() {
+async fn outdated_journal_neither_resumes_a_disk_nor_ends_its_current_attachment() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
     let (outdated, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
     assert!(host.terminate().await.unwrap().success());
-    let (record_path, record) = read_resume_records(&outdated).pop().unwrap();
+    let record_path = host.list_journals().remove(0);
+    let record = fs::read(&record_path).unwrap();
     let stop_and_restore_record = async || {
         assert!(host.terminate().await.unwrap().success());
         fs::write(&record_path, &record).unwrap();
@@ -187,15 +185,20 @@ mod privileged {
         let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
         // The host's periodic check holds a block briefly, so one pass may leave that block free.
         let mut filler = fs::File::create(directory.join("filler")).unwrap();
-        wait_until("a full filesystem", async || {
-            std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
-            host.client().get_host().await.unwrap().error.is_some()
-        })
-        .await;
+        let mut fill_filesystem = async || {
+            let is_full = async || {
+                std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+                host.client().get_host().await.unwrap().error.is_some()
+            };
+            wait_until("a full filesystem", is_full).await;
+        };
+        // A suspension frees the segments of the write journal.
         for _ in 0..2 {
+            fill_filesystem().await;
             assert!(host.terminate().await.unwrap().success());
             assert_restart_resumes(&fixture, &attachment).await;
         }
+        fill_filesystem().await;
         assert_unavailable_until_repair(&fixture, "No space left", || filler.set_len(0).unwrap()).await;
     }
 }

@@ -12,6 +12,7 @@ mod bad_input;
 mod cache;
 mod configuration;
 mod control_plane;
+mod crash;
 mod credential_reload;
 mod disk_commands;
 mod encryption;

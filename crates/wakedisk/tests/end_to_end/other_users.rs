@@ -68,6 +68,7 @@ mod privileged {
         }
         host.client().sleep_disk("own").await.unwrap();
         assert!(!own_directory.exists());
+        host.power_off();
         host.restart().await.unwrap();
         assert!(!attachments[1].socket_path.parent().unwrap().exists());
     }

@@ -1,8 +1,7 @@
-//! What a reconnecting guest sees after SIGTERM, SIGKILL and a takeover.
+//! What a reconnecting guest sees after SIGTERM, a power loss and a takeover.
 
 use std::fs;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
@@ -40,12 +39,6 @@ pub async fn wait_until_resumed(fixture: &Fixture, attachment: &Attachment) {
     let host = fixture.get_host(0);
     let is_exported = async || host.client().get_disk_status(&attachment.disk).await.unwrap().export.is_some();
     wait_until("the resumption", is_exported).await;
-}
-
-pub fn read_resume_records(attachment: &Attachment) -> Vec<(PathBuf, Vec<u8>)> {
-    let paths = fs::read_dir(attachment.socket_path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
-    let records = paths.filter(|path| path.extension().is_some_and(|extension| extension == "resume"));
-    records.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
 pub fn assert_refused(attachment: &Attachment) {
@@ -100,7 +93,7 @@ async fn resumes_disks_that_need_most_of_the_descriptor_limit() {
 }
 
 #[tokio::test]
-async fn record_outlasts_a_start_with_another_store() {
+async fn journal_outlasts_a_start_with_another_store() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (attachment, _client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
     let mut command = HostCommand::read(&host.get_process());
@@ -133,11 +126,12 @@ async fn graceful_restart_keeps_sockets_limits_and_unflushed_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reconnection_after_sigkill_is_refused() {
+async fn reconnection_after_a_power_loss_is_refused() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
     let exports =
         [write_unflushed(&fixture, Protocol::Nbd).await, write_unflushed(&fixture, Protocol::VhostUserBlk).await];
+    host.power_off();
     host.restart().await.unwrap();
     for (attachment, _) in &exports {
         assert!(!attachment.socket_path.exists());
@@ -149,32 +143,13 @@ async fn reconnection_after_sigkill_is_refused() {
 }
 
 #[tokio::test]
-async fn sigkill_after_a_resumption_never_resumes_even_with_the_old_record() {
-    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
-    let host = fixture.get_host(0);
-    let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    assert!(host.terminate().await.unwrap().success());
-    let (record_path, record) = read_resume_records(&attachment).pop().unwrap();
-    host.restart().await.unwrap();
-    wait_until_resumed(&fixture, &attachment).await;
-    assert_eq!(read_resume_records(&attachment), []);
-    connect_client(&attachment).await.write(1 << 20, DATA).await.unwrap();
-
-    host.kill();
-    fs::write(&record_path, record).unwrap();
-    host.restart().await.unwrap();
-    assert_refused(&attachment);
-    assert_ne!(fixture.wake_disk(&attachment.disk, 0, true).await.uri, attachment.uri);
-}
-
-#[tokio::test]
 async fn every_host_reports_a_killed_and_restarted_holder_as_unreachable() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     for _ in 0..2 {
         fixture.cluster.add_host(&["--failure-timeout=1h"]).await.unwrap();
     }
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    fixture.get_host(0).kill();
+    fixture.get_host(0).power_off();
     fixture.get_host(0).restart().await.unwrap();
     for host_index in 0..2 {
         let error = fixture.get_host(host_index).client().sleep_disk(&attachment.disk).await.unwrap_err();
@@ -219,7 +194,6 @@ async fn sigterm_waits_for_the_store() {
     let end_outage = async {
         let is_waiting = async || host.get_process().read_log_tail().contains("still shutting down");
         wait_until("a report of the stalled shutdown", is_waiting).await;
-        assert_eq!(read_resume_records(&attachment), []);
         control.clear_faults().await.unwrap();
     };
     assert!(tokio::join!(host.terminate(), end_outage).0.unwrap().success());
@@ -229,7 +203,7 @@ async fn sigterm_waits_for_the_store() {
 }
 
 #[tokio::test]
-async fn second_signal_stops_at_once_and_resumes_nothing() {
+async fn second_signal_stops_at_once_like_a_crash() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
@@ -239,7 +213,10 @@ async fn second_signal_stops_at_once_and_resumes_nothing() {
         host.terminate().await
     };
     assert_eq!(tokio::join!(host.terminate(), send_second_signal).1.unwrap().code(), Some(1));
-    assert_eq!(read_resume_records(&attachment), []);
+    fixture.get_store_control().clear_faults().await.unwrap();
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(connect_client(&attachment).await.read(0, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test]
@@ -257,5 +234,5 @@ async fn lost_disk_fails_requests_and_loses_its_socket() {
         .await;
     wait_until("the removal of the socket", async || !attachment.socket_path.exists()).await;
     assert!(host.terminate().await.unwrap().success());
-    assert_eq!(read_resume_records(&attachment), []);
+    assert!(host.list_journals().is_empty());
 }

@@ -1,11 +1,9 @@
 //! Disks whose guests wait for their host to restart.
 
-use std::fs;
-
 use wakedisk_api::{Attachment, DiskState, DrainQuery, ErrorKind, Protocol, SleepQuery, WakeRequest};
 
 use crate::fixture::{DISK_SIZE, Fixture, StoreKind, read_stdout};
-use crate::restart::{DATA, assert_refused, connect_client, read_resume_records, wait_until_resumed, write_unflushed};
+use crate::restart::{DATA, assert_refused, connect_client, wait_until_resumed, write_unflushed};
 
 /// Starts two hosts, and stops the first while its guest has `DATA` unflushed.
 async fn start_with_suspended_disk() -> (Fixture, Attachment) {
@@ -64,9 +62,9 @@ async fn sleep_ends_the_suspension_of_a_host_that_never_returns() {
 }
 
 #[tokio::test]
-async fn host_that_lost_its_resume_records_wakes_its_suspended_disks_without_force() {
+async fn host_that_lost_its_journals_wakes_its_suspended_disks_without_force() {
     let (fixture, attachment) = start_with_suspended_disk().await;
-    fs::remove_file(&read_resume_records(&attachment)[0].0).unwrap();
+    fixture.get_host(0).power_off();
     let host = fixture.get_host(0);
     host.restart().await.unwrap();
     assert_eq!(host.client().get_disk_status(&attachment.disk).await.unwrap().disk.state, DiskState::Suspended);
@@ -77,10 +75,11 @@ async fn host_that_lost_its_resume_records_wakes_its_suspended_disks_without_for
 #[tokio::test]
 async fn drain_ends_the_attachments_of_earlier_processes() {
     let (fixture, attachment) = start_with_suspended_disk().await;
-    fs::remove_file(&read_resume_records(&attachment)[0].0).unwrap();
+    fixture.get_host(0).power_off();
     let host = fixture.get_host(0);
     host.restart().await.unwrap();
     let _guests = [fixture.create_guest("crashed", 0).await, fixture.create_guest("other", 1).await];
+    host.power_off();
     host.restart().await.unwrap();
 
     let query = DrainQuery { discard_unflushed: true };
@@ -94,7 +93,7 @@ async fn drain_ends_the_attachments_of_earlier_processes() {
 #[tokio::test]
 async fn automatic_placement_leaves_a_suspended_disk_to_its_host() {
     let (fixture, attachment) = start_with_suspended_disk().await;
-    fs::remove_file(&read_resume_records(&attachment)[0].0).unwrap();
+    fixture.get_host(0).power_off();
     let (peer, request) = (fixture.get_host(1), WakeRequest { on: Some("auto".into()), ..WakeRequest::default() });
     assert_eq!(peer.client().wake_disk(&attachment.disk, &request).await.unwrap_err().kind, ErrorKind::HeldElsewhere);
     fixture.get_host(0).restart().await.unwrap();

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::{Head, PackId};
+use wakedisk_journal::WriteJournal;
 use wakedisk_store::{Class, Direction, Environment};
 
 use self::checkpoint::CheckpointExtras;
@@ -335,7 +336,7 @@ impl Checkpointer {
                 log.mark_sealed();
             }
         }
-        let discarded_layers = {
+        let (mut discarded_layers, may_be_suspended) = {
             let mut state = disk.state.lock();
             assert!(
                 !state.phase.is_closed(),
@@ -343,12 +344,16 @@ impl Checkpointer {
                 disk.name(),
                 state.phase
             );
+            // A suspension whose response is lost can end as `Fenced`. The next process checks what the head has.
+            let may_be_suspended = state.phase == Phase::Closing && state.layers.is_fully_committed();
             state.phase = Phase::Closed(cause);
             disk.closed.cancel();
             state.log.remove_disk(disk.id, state.epoch());
             let empty_layers = Layers::new(state.layers.generation);
-            std::mem::replace(&mut state.layers, empty_layers)
+            (std::mem::replace(&mut state.layers, empty_layers), may_be_suspended)
         };
+        let close_journal = if may_be_suspended { WriteJournal::close } else { WriteJournal::abandon };
+        discarded_layers.journal.take().into_iter().for_each(close_journal);
         drop(discarded_layers);
         self.services.packs.fetcher.cache().release_owner(disk.id.into());
         disk.get_close_error()

@@ -21,7 +21,6 @@ use crate::log::Log;
 use crate::packs::manifest::Manifest;
 use crate::protocol;
 use crate::protocol::head::{Attachment, Reattachment};
-use crate::takeover::{DamagePolicy, Release};
 
 const POLL_DELAY: Duration = Duration::from_millis(50);
 
@@ -207,22 +206,10 @@ impl Checkpointer {
                 }
                 Reattachment::Fenced => return Ok(None),
             }
-            if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                let release = match services.recoverer.release_disk(&current, None, None, DamagePolicy::Fail).await {
-                    // Each attempt has waited for the log stores.
-                    Err(EngineError::LogUnavailable(_)) => continue,
-                    result => result?,
-                };
-                current = match release {
-                    Release::HeadChanged(changed) => *changed,
-                    Release::LogRecovered(log) if log.is_evicted(self.disk.attachment_id) => {
-                        return Ok(None);
-                    }
-                    Release::LogRecovered(_) => {
-                        recovered_log = Some(holder.log_id);
-                        services.heads.read_existing_head(requester, &self.disk.key).await?
-                    }
-                };
+            if current.head.holder.as_ref().is_some_and(|holder| Some(holder.log_id) != recovered_log) {
+                let release = services.recoverer.release_attachment(current, &mut recovered_log).await?;
+                let Some(released) = release else { return Ok(None) };
+                current = released;
                 continue;
             }
             self.check_recovered_generation(&current.head)?;

@@ -31,6 +31,7 @@ impl Checkpointer {
         sink.finish().await;
         drop(self.install_manifest(&self.stored.head.manifest, |state| {
             state.layers.set_spilled_runs(&runs[published_count..]);
+            state.layers.rewrite_staged_in_journal();
             state.layers.release_frozen()
         }));
         self.start_due_merge().await;

@@ -13,6 +13,7 @@ impl Checkpointer {
     pub(super) fn get_unflushed_extents(&self) -> Option<UnflushedExtents> {
         let mut state = self.disk.state.lock();
         let limit = state.get_unflushed_limit()?;
+        state.layers.rewrite_staged_in_journal();
         // A read that finds a pack missing is repeated only if the manifest was replaced since it began.
         state.replace_manifest(&self.stored.head.manifest);
         Some(UnflushedExtents {

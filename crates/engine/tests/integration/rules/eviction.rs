@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::EngineError;
 use wakedisk_format::Head;
 use wakedisk_test_support::Fault;
 
 use super::script::*;
-use crate::fixture::{Cluster, Gate, Image, sleep_seconds};
+use crate::fixture::{Cluster, Gate, Image, Journal, sleep_seconds};
 
 /// Stores a new version of the disk's head that differs only in its ETag.
 pub fn rewrite_head(cluster: &Cluster, name: &str) {
@@ -107,28 +107,31 @@ async fn forced_wake_starts_again_when_the_holder_switches_logs() {
     assert_fenced(&scenario.disk).await;
 }
 
-async fn assert_resume_is_refused(scenario: &Scenario) {
-    let mode = WakeMode::Resume(scenario.disk.attachment_id());
-    let result = scenario.peer.engine.wake_disk(scenario.disk.name(), mode).await.map(drop);
+async fn assert_resume_is_refused(scenario: &Scenario, journal: &Journal) {
+    let result = journal.resume_disk(&scenario.peer).await.map(drop);
     assert!(matches!(result, Err(EngineError::Conflict(_))), "result={result:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn refuses_to_resume_after_another_attachment() {
     let scenario = Scenario::start().await;
-    scenario.holder.sleep_disk("disk").await;
-    scenario.peer.update_disk("disk", &scenario.image, [0]).await;
-    assert_resume_is_refused(&scenario).await;
+    let journal = Journal::start(&scenario.disk);
+    scenario.holder.engine.suspend_disk(scenario.disk.name()).await.unwrap();
+    start_forced_wake(&scenario.peer, "disk").await;
+    scenario.peer.engine.suspend_disk(scenario.disk.name()).await.unwrap();
+    assert_resume_is_refused(&scenario, &journal).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn refuses_to_resume_after_a_recovery() {
     let mut scenario = Scenario::start().await;
+    // Without space, the journal has none of the writes.
+    let journal = Journal::start_with_budget(&scenario.disk, wakedisk_journal::Budget::new(0));
     scenario.write_and_flush([0]).await;
     scenario.write_blocks([1]).await;
     scenario.holder.process.crash();
     scenario.recover_log().await;
-    assert_resume_is_refused(&scenario).await;
+    assert_resume_is_refused(&scenario, &journal).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ mod pins;
 mod quiescence;
 mod reattachment;
 mod recovery;
+mod resumption;
 pub mod script;
 mod server_commits;
 mod server_groups;

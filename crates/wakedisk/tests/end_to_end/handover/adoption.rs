@@ -49,7 +49,7 @@ async fn wait_for_first_adoption(process: &Process) {
 async fn guest_continues_although_its_files_cannot_be_created() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    for path in ["awake", "sock"].map(|extension| attachment.socket_path.with_extension(extension)) {
+    for path in [crate::crash::find_journal(&fixture.get_host(0), &attachment), attachment.socket_path.clone()] {
         fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
     }
     fixture.get_host(0).upgrade().await.unwrap();

@@ -263,6 +263,8 @@ async fn successor_confirms_the_attachments_that_its_predecessor_still_serves() 
     let id = host.client().get_disk_status("disk-1").await.unwrap().export.unwrap().attachment;
     let _successor = start_stalled_upgrade(&fixture, &[]).await;
     host.client().probe_attachment(&id).await.unwrap();
+    // The successor would resume the disk from it.
+    std::fs::remove_file(host.get_socket_directory().join(format!("journals/{id}.journal"))).unwrap();
     host.kill();
     fixture.get_store_control().clear_faults().await.unwrap();
     wait_until("the refusal of the probe", async || host.client().probe_attachment(&id).await.is_err()).await;

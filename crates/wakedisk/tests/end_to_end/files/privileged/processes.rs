@@ -113,7 +113,7 @@ async fn wake_names_a_missing_privilege_or_device() {
     let epoch = host.client().create_disk("disk", DISK_SIZE).await.unwrap().disk.epoch;
     let command = HostCommand::read(&host.get_process());
     assert!(host.terminate().await.unwrap().success());
-    let hide_device = "mount -t tmpfs none /dev && mknod /dev/null c 1 3 && exec \"$@\"";
+    let hide_device = "mount -t tmpfs none /dev && mkdir /dev/shm && mknod /dev/null c 1 3 && exec \"$@\"";
     let cases: [(&[&str], _); 2] = [
         (&["setpriv", "--bounding-set=-sys_admin"], "requires CAP_SYS_ADMIN"),
         (&["unshare", "--mount", "sh", "-c", hide_device, "sh"], "cannot open /dev/fuse"),

@@ -1,0 +1,94 @@
+//! Keeps a disk's write journal in step with its layers. See `docs/internals/write-journal.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use wakedisk_format::PackPosition;
+use wakedisk_journal::{Budget, Change, Origin, SEGMENT_SIZE, Storage, WriteJournal};
+
+use super::Disk;
+use super::layers::Layers;
+use super::state::State;
+use crate::packs::layer::Layer;
+
+/// The journal's copy of the open layer is rewritten once overwritten blocks have made it this many times as large.
+const MAX_GROWTH_FACTOR: u64 = 3;
+/// That copy may also have `pack_size` divided by this.
+const SLACK_DIVISOR: u64 = 16;
+/// A crash counts towards a crash loop if it follows the disk's resumption within this time.
+pub(super) const CRASH_LOOP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// `open` has no fragments.
+fn iter_open_changes(open: &Layer) -> impl Iterator<Item = Change<'_>> {
+    let blocks = open.iter_block_data().map(|(block, data)| Change::Block(block, data));
+    open.zeroed().iter().map(Change::Zeroes).chain(blocks)
+}
+
+/// Follows the start of uploads of the open layer, of which the last has taken the newest pack.
+pub(super) fn record_uploads_in_journal(State { layers, next_pack, .. }: &mut State) {
+    if let Some(journal) = &mut layers.journal {
+        let last_pack = PackPosition { sequence: next_pack.sequence - 1, ..*next_pack };
+        journal.begin_upload(last_pack, iter_open_changes(&layers.open));
+    }
+}
+
+impl Disk {
+    /// Keeps the disk's changes in `storage` from now on. It must precede the first write. The next process gets
+    /// `metadata` back with the journal.
+    pub fn start_journal(&self, storage: Box<dyn Storage>, budget: Arc<Budget>, metadata: Vec<u8>) {
+        let Ok(mut state) = self.lock_open_state() else { return };
+        assert!(!state.layers.has_unflushed_changes(), "disk {} has writes that its journal would lack", self.name());
+        let (attachment_id, wake_nonce, generation) = (self.attachment_id, self.wake_nonce, state.layers.generation);
+        let origin = Origin { attachment_id, wake_nonce, generation };
+        state.layers.journal = Some(WriteJournal::create(storage, budget, origin, metadata));
+    }
+
+    pub fn has_journal(&self) -> bool {
+        self.state.lock().layers.journal.is_some()
+    }
+
+    pub fn set_journal_metadata(&self, metadata: Vec<u8>) {
+        if let Some(journal) = &mut self.state.lock().layers.journal {
+            journal.set_metadata(metadata);
+        }
+    }
+
+    /// Returns whether the guest could continue after a crash at this moment.
+    pub fn has_complete_journal(&self) -> bool {
+        let durable_generation = self.durability.get_durable_generation();
+        self.state.lock().layers.journal.as_ref().is_some_and(|journal| journal.base_generation() <= durable_generation)
+    }
+
+    pub(super) fn abandon_journal(&self) {
+        self.state.lock().layers.journal.take().into_iter().for_each(WriteJournal::abandon);
+    }
+
+    /// Rule `JournalBeforeCompleting`.
+    pub(super) fn append_to_journal<'a>(&self, layers: &mut Layers, changes: impl Iterator<Item = Change<'a>>) {
+        let Some(journal) = &mut layers.journal else { return };
+        // A guest that waits for each flush thus reuses the same few pages.
+        if layers.unflushed_since.is_none() {
+            journal.truncate(self.durability.get_durable_generation());
+        }
+        journal.append_changes(changes);
+    }
+
+    pub(super) fn compact_journal(&self, Layers { journal, open, .. }: &mut Layers) {
+        let slack = self.services.config.pack_size / SLACK_DIVISOR + SEGMENT_SIZE as u64;
+        let max_bytes = MAX_GROWTH_FACTOR * (open.get_memory_bytes() + open.get_metadata_bytes()) + slack;
+        if let Some(journal) = journal.as_mut().filter(|journal| journal.get_open_bytes() > max_bytes) {
+            journal.replace_open_changes(iter_open_changes(open));
+        }
+    }
+
+    /// Frees the space that the journal no longer needs.
+    pub(super) fn trim_journal(&self) {
+        if let Some(journal) = &mut self.state.lock().layers.journal {
+            journal.truncate(self.durability.get_durable_generation());
+            journal.trim();
+            if journal.crash_count() > 0 && self.opened_at.elapsed() >= CRASH_LOOP_INTERVAL {
+                journal.set_crash_count(0);
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The production [`Storage`]: a shared mapping of a file in tmpfs.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::ptr;
+use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
+
+use az::{SaturatingAs, StrictAs};
+
+use crate::{HEADER_SIZE, Storage, StorageId};
+
+/// A new file is sparse, and doubles from this size.
+const MIN_FILE_SIZE: usize = 1 << 20;
+
+/// Holds no file descriptor. The mapping keeps the file's exclusive lock, so a process that gets the lock knows that
+/// the previous owner has exited or dropped the journal.
+pub struct MappedFile {
+    address: *mut u8,
+    capacity: usize,
+    file_size: usize,
+    path: PathBuf,
+    id: StorageId,
+}
+
+// SAFETY: this value owns the mapping at `address`, which no thread has a reference into.
+unsafe impl Send for MappedFile {}
+
+/// Returns the random id that Linux chooses at each boot.
+pub fn read_boot_id() -> io::Result<u128> {
+    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    u128::from_str_radix(&text.trim().replace('-', ""), 16).map_err(io::Error::other)
+}
+
+fn get_file_id(metadata: &fs::Metadata) -> u128 {
+    u128::from(metadata.dev()) << 64 | u128::from(metadata.ino())
+}
+
+fn get_page_size() -> usize {
+    // SAFETY: `sysconf` has no preconditions.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) }.strict_as()
+}
+
+impl MappedFile {
+    /// Replaces the file at `path` by one that can grow to `capacity` bytes.
+    pub fn create(path: &Path, capacity: usize, boot_id: u128) -> io::Result<Self> {
+        // Any failure but the absence of the file recurs in `open`.
+        let _ = fs::remove_file(path);
+        let mut file = File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+        let result = file.write_all(&[0; HEADER_SIZE]).and_then(|()| Self::map_file(&file, path, capacity, boot_id));
+        result.inspect_err(|_| drop(fs::remove_file(path)))
+    }
+
+    /// Fails with `WouldBlock` while another mapping has the lock.
+    pub fn open(path: &Path, capacity: usize, boot_id: u128) -> io::Result<Self> {
+        Self::map_file(&File::options().read(true).write(true).open(path)?, path, capacity, boot_id)
+    }
+
+    fn map_file(file: &File, path: &Path, capacity: usize, boot_id: u128) -> io::Result<Self> {
+        file.try_lock()?;
+        let metadata = file.metadata()?;
+        let file_size = metadata.len().saturating_as::<usize>().max(MIN_FILE_SIZE);
+        file.set_len(file_size as u64)?;
+        let (capacity, protection) = (capacity.max(file_size), libc::PROT_READ | libc::PROT_WRITE);
+        // SAFETY: the kernel chooses an address range that nothing uses.
+        let address =
+            unsafe { libc::mmap(ptr::null_mut(), capacity, protection, libc::MAP_SHARED, file.as_raw_fd(), 0) };
+        if address == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        let id = StorageId { boot_id, file_id: get_file_id(&metadata) };
+        let mut mapped = Self { address: address.cast(), capacity, file_size, path: path.to_owned(), id };
+        // Guest data stays out of core dumps, and a child process does not keep the lock.
+        mapped.advise(0..capacity, libc::MADV_DONTDUMP)?;
+        mapped.advise(0..capacity, libc::MADV_DONTFORK)?;
+        Ok(mapped)
+    }
+
+    /// `range.start` is a multiple of the page size.
+    fn advise(&mut self, range: Range<usize>, advice: libc::c_int) -> io::Result<()> {
+        assert!(range.end <= self.capacity, "range {range:?} exceeds the capacity of {} bytes", self.capacity);
+        // SAFETY: `range` lies in the mapping, and nothing has a reference into that.
+        match unsafe { libc::madvise(self.address.add(range.start).cast(), range.len(), advice) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn grow_file(&mut self, min_size: usize) -> io::Result<()> {
+        let (file, size) = (File::options().write(true).open(&self.path)?, min_size.next_power_of_two());
+        if get_file_id(&file.metadata()?) != self.id.file_id {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let size = size.min(self.capacity);
+        file.set_len(size as u64).map(|()| self.file_size = size)
+    }
+
+    fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
+        assert!(offset + length <= self.file_size, "{length} bytes at {offset} exceed file_size {}", self.file_size);
+        self.address.wrapping_add(offset)
+    }
+}
+
+impl Storage for MappedFile {
+    fn get_id(&self) -> StorageId {
+        self.id
+    }
+
+    fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// On a full filesystem, the first access to a page would raise `SIGBUS`, whereas `MADV_POPULATE_WRITE` fails.
+    fn allocate(&mut self, range: Range<usize>) -> bool {
+        if range.end > self.capacity || range.end > self.file_size && self.grow_file(range.end).is_err() {
+            return false;
+        }
+        self.advise(range.start - range.start % get_page_size()..range.end, libc::MADV_POPULATE_WRITE).is_ok()
+    }
+
+    fn release(&mut self, range: Range<usize>) {
+        let (end, page_size) = (range.end.min(self.file_size), get_page_size());
+        let pages = range.start.next_multiple_of(page_size)..end - end % page_size;
+        if !pages.is_empty() {
+            // After a failure, the pages are freed with the file.
+            let _ = self.advise(pages, libc::MADV_REMOVE);
+        }
+    }
+
+    fn read(&self, offset: usize, buffer: &mut [u8]) {
+        // SAFETY: the source lies in the mapping, which `buffer` cannot overlap.
+        unsafe { ptr::copy_nonoverlapping(self.get_pointer(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
+    }
+
+    fn write(&mut self, offset: usize, data: &[u8]) {
+        // SAFETY: the destination lies in the mapping, which `data` cannot overlap.
+        unsafe { ptr::copy_nonoverlapping(data.as_ptr(), self.get_pointer(offset, data.len()), data.len()) }
+    }
+
+    fn commit(&mut self, offset: usize, word: u64) {
+        assert!(offset.is_multiple_of(8), "offset {offset} is not a multiple of 8");
+        // A process that is killed completes every store that it has executed, so only their program order matters.
+        compiler_fence(Ordering::SeqCst);
+        // SAFETY: the word is aligned, and lies in the mapping.
+        unsafe { AtomicU64::from_ptr(self.get_pointer(offset, 8).cast()) }.store(word.to_le(), Ordering::Relaxed);
+        compiler_fence(Ordering::SeqCst);
+    }
+}
+
+impl Drop for MappedFile {
+    fn drop(&mut self) {
+        // SAFETY: this value owns the mapping.
+        unsafe { libc::munmap(self.address.cast(), self.capacity) };
+    }
+}

@@ -1,0 +1,279 @@
+//! Journals under random use, with a crash at every store, damage in every byte, and no space.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use wakedisk_format::{AttachmentId, BLOCK_SIZE, ChangeSet, Location, Masks, PackId, PackPosition};
+use wakedisk_journal::{
+    Budget, Change, JournalError, MappedFile, MemoryStorage, Origin, SEGMENT_SIZE, Storage, StorageId, WriteJournal,
+};
+
+/// The value of each block that a generation changes. A block of zeros has the value 0.
+type Changes = BTreeMap<u64, u32>;
+
+fn get_attachment_id() -> AttachmentId {
+    7.into()
+}
+
+fn create_journal(storage: impl Storage + 'static, budget: &Arc<Budget>) -> WriteJournal {
+    let origin = Origin { attachment_id: get_attachment_id(), wake_nonce: 1, generation: 0 };
+    WriteJournal::create(Box::new(storage), budget.clone(), origin, b"metadata".to_vec())
+}
+
+fn open_journal(storage: impl Storage + 'static) -> Result<WriteJournal, JournalError> {
+    WriteJournal::open(Box::new(storage), Budget::new(1 << 30), get_attachment_id())
+}
+
+fn encode_blocks(changes: &Changes) -> Vec<(u64, Vec<u8>)> {
+    Vec::from_iter(changes.iter().map(|(block, value)| (*block, value.to_le_bytes().repeat(BLOCK_SIZE / 4))))
+}
+
+fn iter_changes(blocks: &[(u64, Vec<u8>)]) -> impl Iterator<Item = Change<'_>> {
+    blocks.iter().map(|(block, data)| match data[..4] {
+        [0, 0, 0, 0] => Change::Zeroes(*block..block + 1),
+        _ => Change::Block(*block, data),
+    })
+}
+
+fn append_blocks(journal: &mut WriteJournal, blocks: std::ops::Range<u64>, value: u32) {
+    journal.append_changes(iter_changes(&encode_blocks(&blocks.map(|block| (block, value)).collect())));
+}
+
+/// A block becomes the chunk with its index, and its value the offset of that chunk's frame.
+fn encode_extents(changes: &Changes) -> ChangeSet {
+    let pack = PackId { disk_id: 1.into(), position: PackPosition::default() };
+    let rows = changes.iter().map(|(block, value)| {
+        (u32::try_from(*block).unwrap(), Location { pack, offset: *value, length: 100 }, Masks { stored: 1, live: 1 })
+    });
+    ChangeSet { zeroed: Vec::new(), fragments: rows.collect() }
+}
+
+fn read_generations(journal: &WriteJournal) -> BTreeMap<u64, Changes> {
+    let mut generations = BTreeMap::<u64, Changes>::new();
+    let result = journal.visit_changes(|generation, change| {
+        let changes = generations.entry(generation).or_default();
+        match change {
+            Change::Block(block, data) => _ = changes.insert(block, u32::from_le_bytes(data[..4].try_into().unwrap())),
+            Change::Zeroes(blocks) => changes.extend(blocks.map(|block| (block, 0))),
+            Change::Extents(extents) => {
+                changes.extend(extents.fragments.iter().map(|row| (row.0.into(), row.1.offset)))
+            }
+            Change::Spill(_) => unreachable!("no test here spills"),
+        }
+    });
+    result.map(|()| generations).unwrap()
+}
+
+/// Uses a journal as a disk does, and knows what it must contain.
+struct Driver {
+    journal: WriteJournal,
+    random: SmallRng,
+    generations: BTreeMap<u64, Changes>,
+    durable_generation: u64,
+    open: Changes,
+    uploads: Vec<(u64, PackPosition, Changes)>,
+    /// The finished uploads of each generation.
+    stored: BTreeMap<u64, Changes>,
+    next_value: u32,
+}
+
+impl Driver {
+    fn new(seed: u64, storage: &MemoryStorage, budget: &Arc<Budget>) -> Self {
+        let (journal, random) = (create_journal(storage.clone(), budget), SmallRng::seed_from_u64(seed));
+        let (generations, open, uploads, stored) = Default::default();
+        Self { journal, random, generations, durable_generation: 0, open, uploads, stored, next_value: 0 }
+    }
+
+    fn run_step(&mut self) {
+        let generation = self.journal.generation() + 1;
+        let committed_generation = self.uploads.first().map_or(generation, |upload| upload.0) - 1;
+        self.next_value += 1;
+        match self.random.random_range(0..14) {
+            0..6 => {
+                let (first, count) = (self.random.random_range(0..40), [1, 1, 3, 20][self.random.random_range(0..4)]);
+                let value = if self.random.random_bool(0.1) { 0 } else { self.next_value };
+                append_blocks(&mut self.journal, first..first + count, value);
+                self.open.extend((first..first + count).map(|block| (block, value)));
+                self.generations.entry(generation).or_default().extend(&self.open);
+            }
+            6 | 7 if self.generations.contains_key(&generation) => {
+                self.journal.record_cut();
+                self.open.clear();
+            }
+            8 => {
+                self.durable_generation = self.random.random_range(self.durable_generation..=committed_generation);
+                self.journal.truncate(self.durable_generation);
+            }
+            9 if !self.open.is_empty() => self.journal.replace_open_changes(iter_changes(&encode_blocks(&self.open))),
+            10 if !self.open.is_empty() => {
+                let mut pack = PackPosition { epoch: 1, sequence: u64::from(self.next_value) * 2 };
+                for _ in 0..self.random.random_range(1..=2) {
+                    let remaining = self.open.split_off(&self.random.random_range(0..70));
+                    pack.sequence += 1;
+                    self.uploads.push((generation, pack, std::mem::replace(&mut self.open, remaining)));
+                }
+                self.journal.begin_upload(pack, iter_changes(&encode_blocks(&self.open)));
+            }
+            11 | 12 if !self.uploads.is_empty() => {
+                let (generation, pack, changes) = self.uploads.remove(0);
+                self.journal.finish_upload(generation, pack, &encode_extents(&changes));
+                self.stored.entry(generation).or_default().extend(changes);
+            }
+            _ => match self.stored.get(&(committed_generation + 1)) {
+                Some(stored) => {
+                    self.durable_generation = committed_generation;
+                    self.journal.replace_stored_changes(committed_generation + 1, None, &encode_extents(stored));
+                }
+                None => self.journal.trim(),
+            },
+        }
+    }
+}
+
+#[test]
+fn has_the_state_before_or_after_an_operation_whichever_store_a_crash_follows() {
+    for seed in 0..12 {
+        // Every third seed runs out of space.
+        let max_bytes = if seed % 3 == 0 { 6 * SEGMENT_SIZE as u64 } else { 1 << 30 };
+        for change_count in (0..).step_by(if seed < 3 { 1 } else { 7 }) {
+            let (storage, budget) = (MemoryStorage::default(), Budget::new(max_bytes));
+            let mut driver = Driver::new(seed, &storage, &budget);
+            storage.crash_after(change_count);
+            let mut previous = BTreeMap::new();
+            for _ in (0..60).take_while(|_| !storage.has_crashed()) {
+                previous = driver.generations.clone();
+                driver.run_step();
+            }
+            let journal = open_journal(storage.take_snapshot()).unwrap();
+            let (actual, first) = (read_generations(&journal), journal.base_generation() + 1);
+            let expected = [previous.split_off(&first), driver.generations.split_off(&first)];
+            assert!(expected.contains(&actual), "seed={seed} change_count={change_count}");
+            assert!(first - 1 <= driver.durable_generation || budget.get_overflow_count() > 0, "seed={seed}");
+            if !storage.has_crashed() {
+                assert_eq!(actual, expected[1], "seed={seed}");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn continues_after_it_was_opened_again() {
+    for seed in 0..100 {
+        let (storage, budget) = (MemoryStorage::default(), Budget::new(1 << 30));
+        let mut driver = Driver::new(seed, &storage, &budget);
+        for _ in 0..10 {
+            (0..20).for_each(|_| driver.run_step());
+            driver.journal =
+                WriteJournal::open(Box::new(storage.clone()), budget.clone(), get_attachment_id()).unwrap();
+            let expected = driver.generations.clone().split_off(&(driver.journal.base_generation() + 1));
+            assert_eq!(read_generations(&driver.journal), expected, "seed={seed}");
+            // The data of unfinished uploads is in memory again.
+            let generation = driver.journal.generation() + 1;
+            let uploads = std::mem::take(&mut driver.uploads).into_iter().filter(|upload| upload.0 == generation);
+            driver.open = uploads.flat_map(|upload| upload.2).chain(std::mem::take(&mut driver.open)).collect();
+            let mut open = driver.generations.get(&generation).cloned().unwrap_or_default();
+            open.retain(|block, _| {
+                driver.open.contains_key(block)
+                    || !driver.stored.get(&generation).is_some_and(|stored| stored.contains_key(block))
+            });
+            driver.open = open;
+        }
+        drop(driver);
+        assert_eq!(budget.get_used_bytes(), 0);
+    }
+}
+
+#[test]
+fn refuses_or_ignores_damage_in_any_byte() {
+    let (mut storage, budget) = (MemoryStorage::default(), Budget::new(1 << 30));
+    let mut journal = create_journal(storage.clone(), &budget);
+    append_blocks(&mut journal, 0..1, 1);
+    journal.begin_upload(PackPosition::default(), []);
+    journal.finish_upload(1, PackPosition::default(), &encode_extents(&[(0, 1)].into()));
+    journal.record_cut();
+    append_blocks(&mut journal, 1..2, 2);
+    let get_content = |journal: &mut WriteJournal| {
+        (read_generations(journal), journal.generation(), journal.resolve_wake_nonce(0), journal.metadata().to_vec())
+    };
+    let (expected, mut refusal_count) = (get_content(&mut journal), 0);
+    for offset in storage.list_pages().into_iter().flatten() {
+        let mut byte = [0];
+        storage.read(offset, &mut byte);
+        storage.write(offset, &[byte[0] ^ 1 << (offset % 8)]);
+        match open_journal(storage.take_snapshot()) {
+            Ok(mut journal) => assert_eq!(get_content(&mut journal), expected, "offset={offset}"),
+            Err(_) => refusal_count += 1,
+        }
+        storage.write(offset, &byte);
+    }
+    assert!(refusal_count > BLOCK_SIZE, "refusal_count={refusal_count}");
+}
+
+#[test]
+fn refuses_another_boot_a_copy_another_attachment_and_an_abandoned_guest() {
+    let (storage, budget) = (MemoryStorage::default(), Budget::new(1 << 30));
+    let journal = create_journal(storage.clone(), &budget);
+    for (id, expected) in [((1, 0), JournalError::OtherBoot), ((0, 1), JournalError::Copied)] {
+        let copy = storage.take_snapshot();
+        copy.set_id(StorageId { boot_id: id.0, file_id: id.1 });
+        assert_eq!(open_journal(copy).err(), Some(expected));
+    }
+    assert_eq!(WriteJournal::open(Box::new(storage.clone()), budget, 8.into()).err(), Some(JournalError::Copied));
+    journal.abandon();
+    assert_eq!(open_journal(storage).err(), Some(JournalError::Abandoned));
+}
+
+#[test]
+fn bulk_writer_overflows_without_taking_the_space_of_small_writers_and_recovers_at_its_next_flush() {
+    let budget = Budget::new(256 * SEGMENT_SIZE as u64);
+    let [mut bulk, mut small] = [(); 2].map(|()| create_journal(MemoryStorage::default(), &budget));
+    for index in 0..256 {
+        append_blocks(&mut bulk, index * 16..index * 16 + 16, 1);
+        assert!(budget.get_used_bytes() <= 224 * SEGMENT_SIZE as u64);
+    }
+    append_blocks(&mut small, 0..100, 1);
+    assert_eq!((bulk.base_generation(), small.base_generation(), budget.get_overflow_count()), (1, 0, 1));
+    bulk.trim();
+    assert!(budget.get_used_bytes() <= 8 * SEGMENT_SIZE as u64);
+    bulk.record_cut();
+    append_blocks(&mut bulk, 0..1, 2);
+    assert_eq!(read_generations(&bulk), [(2, [(0, 2)].into())].into());
+}
+
+#[test]
+fn reuses_one_segment_for_serial_flushes_and_releases_idle_ones() {
+    let (storage, budget) = (MemoryStorage::default(), Budget::new(1 << 30));
+    let mut journal = create_journal(storage.clone(), &budget);
+    for (block_count, expected_segment_count) in [(1, 1), (1, 1), (1, 1), (160, 10)] {
+        append_blocks(&mut journal, 0..block_count, 1);
+        journal.record_cut();
+        journal.truncate(journal.generation());
+        assert_eq!(budget.get_used_bytes(), expected_segment_count * SEGMENT_SIZE as u64);
+    }
+    (0..40).for_each(|_| journal.trim());
+    assert_eq!(budget.get_used_bytes(), SEGMENT_SIZE as u64);
+    journal.close();
+    assert_eq!((budget.get_used_bytes(), storage.list_pages().len()), (0, 1));
+}
+
+#[test]
+fn file_grows_stays_locked_without_a_descriptor_and_is_refused_once_truncated() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (path, budget) = (directory.path().join("journal"), Budget::new(1 << 30));
+    let open_file = || MappedFile::open(&path, budget.get_max_journal_size(), 1);
+    let mut journal = create_journal(MappedFile::create(&path, budget.get_max_journal_size(), 1).unwrap(), &budget);
+    append_blocks(&mut journal, 0..1000, 1);
+    let expected = read_generations(&journal);
+    assert_eq!(expected[&1].len(), 1000);
+    assert_eq!(open_file().err().unwrap().kind(), ErrorKind::WouldBlock);
+    drop(journal);
+    assert_eq!(read_generations(&open_journal(open_file().unwrap()).unwrap()), expected);
+    for size in [2 << 20, 5000, 0] {
+        std::fs::File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
+        assert!(matches!(open_journal(open_file().unwrap()), Err(JournalError::Damaged(_))), "size={size}");
+    }
+}

@@ -1,0 +1,27 @@
+//! The model of resumption from a write journal, and a counterexample for the removal of each rule.
+
+use wakedisk_model::check::assert_properties;
+use wakedisk_model::define_rule_tests;
+use wakedisk_model::resumption::*;
+
+const BASE: ResumptionModel = ResumptionModel { write_count: 3, removed_rule: None };
+
+#[test]
+fn verifies_two_resumptions_beside_another_host() {
+    assert_properties(BASE);
+}
+
+define_rule_tests! {
+    ResumptionModel;
+    requires_lock_journal_before_resuming: LockJournalBeforeResuming, BASE, OLD_HOLDER_IS_FENCED;
+    requires_skip_lease_only_of_journal_owner: SkipLeaseOnlyOfJournalOwner, BASE, OLD_HOLDER_IS_FENCED;
+    requires_journal_before_completing: JournalBeforeCompleting, BASE, GUEST_HAS_ITS_WRITES;
+    requires_require_journal_base: RequireJournalBase, BASE, GUEST_HAS_ITS_WRITES;
+    requires_compare_journal_attachment: CompareJournalAttachment, BASE, GUEST_HAS_ITS_WRITES;
+    requires_compare_journal_nonce: CompareJournalNonce, BASE, GUEST_HAS_ITS_WRITES;
+    requires_replace_nonce_on_resumption: ReplaceNonceOnResumption, BASE, GUEST_HAS_ITS_WRITES;
+    requires_record_nonce_before_swap: RecordNonceBeforeSwap, BASE, INTACT_GUEST_IS_RESUMED;
+    requires_resume_only_suspended_sleep: ResumeOnlySuspendedSleep, BASE, ENDED_GUEST_IS_REFUSED;
+    requires_check_eviction_on_resumption: CheckEvictionOnResumption, BASE, ENDED_GUEST_IS_REFUSED;
+    requires_rewrite_journal_before_collecting: RewriteJournalBeforeCollecting, BASE, GUEST_HAS_ITS_WRITES;
+}
