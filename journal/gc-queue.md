@@ -85,3 +85,18 @@ enough to fill the default cache.
 
 An idle host with 800 awake and 7,200 sleeping forks sent requests worth $1.34 a month on S3, apart from those for logs and heartbeats. That is
 `collection_cost::idle_host_spends_less_than_two_dollars_a_month` at this size, counted over a simulated day, with the default intervals of the queue and the audit.
+
+### The memory is the cache of pages
+
+A second run, of an hour at `--rate 12` with `--page-cache-size=32M`, had 86,400 lifetimes and recorded the two kinds of memory apart. Cells are MiB, the mean of both hosts.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Anonymous | 191 | 213 | 228 | 228 | 236 | 233 |
+| File-backed, at most | 49 | 45 | 45 | 45 | 45 | 45 |
+
+The growth was anonymous, about 2 MiB a minute, and ended after 40 MiB, about the size of that cache. The default cache would take four hours to fill at this rate, which was
+not run. Starts stayed between 303 and 327 ms at p50, and the live objects between 4,325 and 4,891.
+
+With two million disks and 800 awake ones, an idle host sent one PUT and one LIST a minute for GC from ten minutes after the wakes on: $0.45 a month, before its first audit.
+A first measurement said $139, because it included the queue entries of the 1,000 imports that had filled the store. A host without any peer also lists the logs every 4 s, for $3.20.

@@ -28,3 +28,7 @@ only divide the keys: the gaps between them are searched too, since the host of 
 
 `fsck` still lists `heads/`. An empty disk whose entry is lost has no other trace, and finding that is the check's purpose. It takes three LISTs for 1,000 purged
 names, divided among the hosts, against 2,000 requests or more for 1,000 disks.
+
+The check of a label's entry is one more GET for each disk. With it, four hosts checked 798 disks/s each, against 893 to 1,025 before. Both are about 14,000 reads a second
+in all, so the store rather than the hosts seems to set the rate. At its limit of 22,000, any number of hosts could check 5,000 such disks a second. Two million
+took four hosts 673 s, with 0.55 cores each.

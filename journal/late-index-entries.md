@@ -31,3 +31,9 @@ sends requests reports every PUT that was cancelled or had no definite response,
 crashed host has in flight is left to the audit and to `wakedisk gc`.
 
 No stored object is empty, but GC's reports count a pin as 0 bytes. Three "objects of zero bytes" in an earlier run of churn were therefore probably pins; that run was not kept.
+
+## Measured
+
+With the PUT delayed by 25 s in `dev-store`, the previous build printed the purged name and this one does not. `list-names` of two million disks and two million purged names
+went from 11 s to 42 s, all on one core. Parsing full pages on other threads, and shortening the last LIST of each range, gave 28 s on a machine with a load of 100. That
+**misses** the 20 s. The host receives 1.7 GB of XML for it; the run was not repeated on an idle machine.

@@ -122,3 +122,33 @@ for which only a test counts the copies.
 
 Hedging had a cost that I had dismissed: a slow copy can recreate the pack, pin or index entry of a fork that has been purged meanwhile. A request that timed
 out always could, but now the operation does not wait for it. The host therefore enqueues each such key for GC.
+
+## The cost of a lifetime
+
+At 1,000 lifetimes a second, the requests matter more than the last milliseconds. These are those of `create --from --wake`, a write, a flush, a sleep and a purge.
+
+| Step | Round trips; the minimum under the rules | PUTs without copies | Before | Now |
+|---|---|---|---|---|
+| Reservation, pin, confirmation, commit | 4; 4 | 3 | 9 | 9 |
+| Entries in `live/` and `held/` | overlapped | 2 | 4 | 4 |
+| The flush, which busy guests share | 1; 1 | 1 | up to 4 | up to 4 |
+| Sleep: the pack, the swap | 2; 2 | 2 | 6 | 2 |
+| Purge: the head, the entry in `deleted/`, the swap beside GC's entry | 3; 2 with a remembered head | 3 | 3 | 3 |
+| Final tombstone | | 1 | 1 | 1 |
+| Measured | | | 26 | 21.8 |
+
+| Change | Gain | Cost |
+|---|---|---|
+| One copy of a plain sleep's PUTs, for which no guest waits | 4 PUTs | The sleep takes 225 ms instead of 145, as before hedging |
+| Twelve GETs for the confirmation instead of six | p50 from 311-314 to 303-310 ms | 6 GETs, the price of half a PUT |
+| A host with fewer than eight samples hedges if they are slow | A wake on a new host reads after 215 and 224 ms instead of 290; 0.4.0 took 219 and 208 | A few copies on a steady store |
+| Copies of the queue entry of a restore | With log stores, 155 and 152 ms; 0.4.0 took 140 and 164 | 2 PUTs for each restore |
+
+The wake had become slower because its swap awaits the entry in `held/`, and that benchmark uses new hosts, which did not hedge yet. A restore awaits its entry in GC's queue,
+and so took the slower of two PUTs. All four changes were measured together, in two runs, but each shows in another figure.
+
+The median still misses 300 ms, against a roofline of about 280. Polling a key before any copy has answered would gain more on `dev-store`, which applies a request at a
+random moment of its latency. Nothing suggests that S3 does, so it was not built. The GETs stay at 71, mostly copies: the index and the first frame are three
+dependent reads that must end before the commit does. With one base on eight hosts they are 37, and nothing was throttled.
+
+Even without copies, a lifetime has 12 PUTs and 6 deleted keys. 1,000 a second therefore exceed the standard store's 14,000 writes, and need more partitions.
