@@ -181,10 +181,11 @@ class Checker:
                 return True
         return False
 
-    def is_killed(self, session, time):
+    def is_killed(self, session, time, needs_machine_loss=False):
         """Returns whether session's process was killed by time, so that a termination then is that of a later one."""
         return any(
             fault["kind"] in ("kill", "host_and_zone_lost")
+            and (not needs_machine_loss or fault.get("is_machine_lost", True))
             and fault["host"] == session.host
             and session.wake["end"] < fault["start"] < time
             for fault in self.by_type["fault"]
@@ -497,7 +498,7 @@ class Checker:
             )
 
     def check_reports(self):
-        """Checks stall reasons, limits and deadlines, and that no guest reconnects after a crash."""
+        """Checks stall reasons, limits and deadlines, and that no guest reconnects after the loss of its machine."""
         sessions = {session.wake["attachment"]: session for session in self.sessions.values()}
         limits = {
             call["body"]["id"]: call["body"]["request"]["limits"]["iops"]
@@ -570,7 +571,7 @@ class Checker:
         ]
         for event in reconnections:
             session = self.sessions[event["session"]]
-            if self.is_killed(session, event["end"] - 0.5):
+            if self.is_killed(session, event["end"] - 0.5, needs_machine_loss=True):
                 self.add_violation("reconnected_after_crash", json.dumps(event))
 
     def check_refusals(self):

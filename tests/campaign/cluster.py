@@ -306,6 +306,10 @@ class Host(Process):
                 child.send_signal(signal.SIGKILL)
                 child.wait()
 
+    def delete_journals(self) -> None:
+        """Deletes the write journals, as a reboot would. They can be behind a link to /dev/shm."""
+        shutil.rmtree((self.socket_directory / "journals").resolve(), ignore_errors=True)
+
     async def call_api(self, method, path, body=None, timeout=API_TIMEOUT, delay=0, deadline=None, preconditions=None):
         """Returns (outcome, body). outcome is "ok", an error kind, "not_sent", "client_timeout" or "connection_lost".
 
@@ -525,4 +529,6 @@ class Cluster:
         for mount_point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
             if mount_point.startswith(f"{self.temporary_directory}/"):
                 ctypes.CDLL(None).umount2(mount_point.encode(), MNT_DETACH)
+        for host in self.hosts:
+            host.delete_journals()
         shutil.rmtree(self.temporary_directory, ignore_errors=True)

@@ -120,11 +120,12 @@ class FaultInjector:
     async def kill_host(self, kind, host, generator, downtime):
         start = get_time()
         host.kill()
-        if generator.random() < 0.7:
+        if is_machine_lost := generator.random() < 0.7:
             shutil.rmtree(host.cache_directory, ignore_errors=True)
+            host.delete_journals()
         await asyncio.sleep(downtime)
         await self.start_host(host)
-        self.record_fault(kind, host, start, is_disconnecting=True)
+        self.record_fault(kind, host, start, is_disconnecting=True, is_machine_lost=is_machine_lost)
 
     async def pause_process(self, process, wait):
         process.send_signal(signal.SIGSTOP)

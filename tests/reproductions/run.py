@@ -27,7 +27,9 @@ DEFAULT_PATHS = {
     "WAKEDISK_CONTROL_PLANE": "examples/control_plane.py",
 }
 # The shell stays PID 1 and reaps orphans. When it exits, the kernel removes the namespaces' processes and mounts.
-NAMESPACE_COMMAND = ["unshare", "--pid", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit $?', "init"]
+# A killed daemon leaves its write journals in /dev/shm.
+INIT_SCRIPT = '[[ $TMPDIR == /dev/shm/* ]] || mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?'
+NAMESPACE_COMMAND = ["unshare", "--pid", "--mount-proc", "--kill-child", "bash", "-c", INIT_SCRIPT, "init"]
 LOOPBACK_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "loopback"]
 TIMEOUT_EXIT_STATUS = 124
 # The scripts mostly wait for timeouts.
