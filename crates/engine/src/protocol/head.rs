@@ -11,6 +11,7 @@ use wakedisk_format::{
 };
 
 use super::head_check::check_transition;
+pub(crate) use super::head_check::may_be_reattached;
 
 /// The random values that tell one opening of a disk from every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -352,11 +353,6 @@ pub(crate) fn restore_snapshot(head: &mut Head, id: SnapshotId, replacement: Att
     head.generation += 1;
     head.inherited_content = content_id.map(|id| InheritedContent { generation: head.generation, id });
     replace_attachment(head, replacement);
-}
-
-/// Returns whether a holder that did not sleep the disk could still re-attach it.
-pub(crate) fn may_be_reattached(head: &Head) -> bool {
-    head.epoch > 0 && head.watermark.epoch <= head.epoch && head.attachment_id != 0.into()
 }
 
 /// Returns the position of a pack that [`publish_maintenance`] may publish over `head`. It is above the watermark, and

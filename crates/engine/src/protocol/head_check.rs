@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 
 use wakedisk_format::{DiskState, Head, PackPosition, Reservation, Snapshot};
 
-use super::head::may_be_reattached;
 use super::{Violation, check_rule};
+
+/// Returns whether a holder that did not sleep the disk could still re-attach it.
+pub(crate) fn may_be_reattached(head: &Head) -> bool {
+    head.epoch > 0 && head.watermark.epoch <= head.epoch && head.attachment_id != 0.into()
+}
 
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
