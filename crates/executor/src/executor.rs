@@ -18,7 +18,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::event_loop::{EventLoop, Unparker};
 use tokio::runtime::{Builder, Handle};
 
-use crate::polling::{BusyPolling, count_polling_cores};
+use crate::polling::BusyPolling;
 
 /// Another thread is woken once each running one has more work than this ahead of it.
 const MAX_BACKLOG: Duration = Duration::from_micros(150);
@@ -63,32 +63,11 @@ struct EventSource {
     polling: BusyPolling,
 }
 
-impl EventSource {
-    /// Queues the tasks whose sockets or timers are ready.
-    fn queue_events(&mut self, timeout: Option<Duration>) {
-        IS_IN_EVENT_LOOP.set(true);
-        self.event_loop.park_and_tick(timeout, MAX_TOKIO_TASKS_PER_TURN);
-        IS_IN_EVENT_LOOP.set(false);
-    }
-
-    /// Returns once the queue has a task. It polls only while no other thread runs, so a busy host spends little on that.
-    fn wait_for_task(&mut self, state: &mut MutexGuard<State>, start: Instant) {
-        while state.queue.is_empty() {
-            if state.is_polling_enabled && state.running_count == 1 && self.polling.is_useful(start, Instant::now()) {
-                state.poll_count += 1;
-                MutexGuard::unlocked(state, || {
-                    self.polling.yield_core();
-                    self.queue_events(Some(Duration::ZERO));
-                });
-            } else {
-                state.is_event_loop_blocked = true;
-                state.running_count -= 1;
-                MutexGuard::unlocked(state, || self.queue_events(None));
-                state.running_count += u32::from(std::mem::take(&mut state.is_event_loop_blocked));
-            }
-        }
-        self.polling.record_wait(start.elapsed());
-    }
+/// Queues the tasks whose sockets or timers are ready.
+fn queue_events(event_loop: &mut EventLoop, timeout: Option<Duration>) {
+    IS_IN_EVENT_LOOP.set(true);
+    event_loop.park_and_tick(timeout, MAX_TOKIO_TASKS_PER_TURN);
+    IS_IN_EVENT_LOOP.set(false);
 }
 
 struct State {
@@ -105,7 +84,7 @@ struct State {
     running_count: u32,
     /// The last one has the warmest caches.
     idle_threads: Vec<Thread>,
-    /// Counts the polls of tasks, and the busy polls for events.
+    /// Counts the tasks that were taken from `queue`.
     poll_count: u64,
     is_watchdog_asleep: bool,
     is_polling_enabled: bool,
@@ -176,7 +155,7 @@ impl Executor {
 
     /// Lets one thread poll for events that are expected soon, which takes up to one core.
     pub fn enable_polling(&self) {
-        self.state.lock().is_polling_enabled = count_polling_cores() > 0;
+        self.state.lock().is_polling_enabled = true;
     }
 
     pub(crate) fn spawn_task(&'static self, task: impl Future<Output = ()> + Send + 'static) {
@@ -209,12 +188,12 @@ impl Executor {
         loop {
             let is_event_due = now - state.event_loop_returned_at > EVENT_INTERVAL && !state.queue.is_empty();
             if let Some(mut source) = state.event_source.take_if(|_| is_event_due) {
-                MutexGuard::unlocked(&mut state, || source.queue_events(Some(Duration::ZERO)));
+                MutexGuard::unlocked(&mut state, || queue_events(&mut source.event_loop, Some(Duration::ZERO)));
                 now = state.return_event_source(source);
             } else if let Some((runnable, cost)) = state.queue.pop_front() {
                 now = self.run_task(&mut state, runnable, cost, now);
             } else if let Some(mut source) = state.event_source.take() {
-                source.wait_for_task(&mut state, now);
+                self.wait_for_task(&mut state, &mut source, now);
                 now = state.return_event_source(source);
             } else {
                 let (thread, thread_id) = (thread::current(), thread::current().id());
@@ -226,6 +205,25 @@ impl Executor {
                 now = Instant::now();
             }
         }
+    }
+
+    /// Returns once the queue has a task. It polls only while no other thread runs, so a busy host spends little on that.
+    fn wait_for_task(&self, state: &mut MutexGuard<State>, source: &mut EventSource, start: Instant) {
+        let EventSource { event_loop, polling } = source;
+        if state.is_polling_enabled && state.running_count == 1 {
+            let poll_events = || {
+                queue_events(event_loop, Some(Duration::ZERO));
+                !self.state.lock().queue.is_empty()
+            };
+            MutexGuard::unlocked(state, || polling.poll_until(start, poll_events));
+        }
+        while state.queue.is_empty() {
+            state.is_event_loop_blocked = true;
+            state.running_count -= 1;
+            MutexGuard::unlocked(state, || queue_events(event_loop, None));
+            state.running_count += u32::from(std::mem::take(&mut state.is_event_loop_blocked));
+        }
+        polling.record_wait(start.elapsed());
     }
 
     /// Returns the time of its end.

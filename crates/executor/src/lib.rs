@@ -5,5 +5,5 @@ mod polling;
 mod spawner;
 
 pub use executor::Executor;
-pub use polling::{BusyPolling, count_polling_cores};
+pub use polling::{BusyPolling, disable_polling};
 pub use spawner::{Spawner, spawn_task};

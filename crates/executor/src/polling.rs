@@ -2,7 +2,10 @@
 //!
 //! A thread that sleeps takes 30 to 50 µs to wake in a virtual machine, and then runs with cold caches.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
+
+use tokio::sync::Semaphore;
 
 /// A wait begins with up to this much polling. It covers a round trip within a data centre, with one synced write.
 const POLLING_PERIOD: Duration = Duration::from_micros(500);
@@ -17,9 +20,14 @@ const MAX_YIELD_DURATION: Duration = Duration::from_micros(500);
 const SUSPENSION_FACTOR: u32 = 300;
 const MAX_SUSPENSION: Duration = Duration::from_secs(5);
 
-/// Returns how many threads of this process may poll at once.
-pub fn count_polling_cores() -> usize {
-    std::thread::available_parallelism().map_or(0, |count| count.get() / CORES_PER_POLLING_THREAD)
+/// Has a permit for each thread of this process that may poll at once.
+static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(0, |count| count.get() / CORES_PER_POLLING_THREAD))
+});
+
+/// Keeps all threads of this process from polling.
+pub fn disable_polling() {
+    PERMITS.close();
 }
 
 #[derive(Default)]
@@ -34,17 +42,23 @@ impl BusyPolling {
         self.hit_rate += (f32::from(duration < POLLING_PERIOD) - self.hit_rate) * HIT_RATE_WEIGHT;
     }
 
-    pub fn is_useful(&self, wait_start: Instant, now: Instant) -> bool {
+    /// Calls `poll_event` until it returns true, or until the thread should sleep instead.
+    pub fn poll_until(&mut self, wait_start: Instant, mut poll_event: impl FnMut() -> bool) {
+        let mut now = Instant::now();
+        let Some(Ok(_permit)) = self.is_useful(wait_start, now).then(|| PERMITS.try_acquire()) else { return };
+        while self.is_useful(wait_start, now) && !poll_event() {
+            // The kernel may have queued the sender of the event on this core.
+            let yielded_at = Instant::now();
+            std::thread::yield_now();
+            now = Instant::now();
+            self.record_yield(yielded_at, now);
+        }
+    }
+
+    fn is_useful(&self, wait_start: Instant, now: Instant) -> bool {
         self.hit_rate >= MIN_HIT_RATE
             && now - wait_start < POLLING_PERIOD
             && self.suspended_until.is_none_or(|time| now >= time)
-    }
-
-    /// Must precede each poll, since the kernel may have queued the sender of the next event on this core.
-    pub fn yield_core(&mut self) {
-        let start = Instant::now();
-        std::thread::yield_now();
-        self.record_yield(start, Instant::now());
     }
 
     fn record_yield(&mut self, start: Instant, end: Instant) {

@@ -105,7 +105,7 @@ pub async fn run_log_server(args: LogServerArgs) -> anyhow::Result<()> {
     let status = journal.get_status();
     let service = Service::new(journal, credentials.clone());
     if args.no_busy_polling {
-        service.disable_polling();
+        wakedisk_executor::disable_polling();
     }
     let listener = socket.listen(LISTEN_BACKLOG).context("cannot listen on --listen")?;
     if let Some(socket) = metrics_socket {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::net::RecvFlags;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use wakedisk_executor::{BusyPolling, count_polling_cores};
+use wakedisk_executor::BusyPolling;
 use wakedisk_log_protocol::frame::{Hello, Message, PROTOCOL_VERSION, encode_frame};
 use wakedisk_log_protocol::{LogServerError, LogServerResult, Request, Response, Token};
 
@@ -55,8 +55,6 @@ pub struct Service {
     metrics: Metrics,
     request_memory: Semaphore,
     response_memory: Semaphore,
-    /// One for each connection that may poll at once.
-    polling_permits: tokio::sync::Semaphore,
     /// By the number of the connection.
     sockets: Mutex<BTreeMap<u64, Arc<TcpStream>>>,
     has_failed: Notify,
@@ -70,14 +68,9 @@ impl Service {
             metrics: Metrics::default(),
             request_memory: Semaphore::new(LARGE_REQUEST_MEMORY),
             response_memory: Semaphore::new(LARGE_RESPONSE_MEMORY),
-            polling_permits: tokio::sync::Semaphore::new(count_polling_cores()),
             sockets: Mutex::default(),
             has_failed: Notify::new(),
         })
-    }
-
-    pub fn disable_polling(&self) {
-        self.polling_permits.close();
     }
 
     pub fn encode_metrics(&self) -> String {
@@ -239,12 +232,14 @@ impl<'a> Connection<'a> {
 
     /// Reads without blocking until input has arrived, or polling is no longer useful.
     fn poll_socket(&mut self, wait_start: Instant) -> io::Result<()> {
-        let Ok(_permit) = self.service.polling_permits.try_acquire() else { return Ok(()) };
-        while !self.channel.has_input() && self.polling.is_useful(wait_start, Instant::now()) {
-            self.polling.yield_core();
-            ignore_would_block(self.channel.read_from(&mut NonBlockingReader(self.socket)))?;
-        }
-        Ok(())
+        let mut result = Ok(None);
+        self.polling.poll_until(wait_start, || {
+            self.channel.has_input() || {
+                result = ignore_would_block(self.channel.read_from(&mut NonBlockingReader(self.socket)));
+                !matches!(result, Ok(None))
+            }
+        });
+        result.map(drop)
     }
 
     /// Answers the requests that have arrived, except appends, which it only writes.
