@@ -17,8 +17,6 @@ use self::endpoint::Endpoint;
 
 /// The reads of one host that a server runs in parallel.
 const READ_CONNECTION_COUNT: usize = 3;
-/// An append need not wait for the sync of the one before it, nor for the retransmission of a lost packet.
-const SMALL_APPEND_CONNECTION_COUNT: usize = 2;
 
 /// Each call returns the current setting, so that files can be reloaded.
 pub trait ClientCredentials: Send + Sync + 'static {
@@ -45,7 +43,7 @@ pub fn create_connector<T>(
         let create_client = || {
             let create_connection = || Connection::new(endpoint.clone(), spawn_task.clone());
             Arc::new(Client {
-                small_appends: std::array::from_fn(|_| create_connection()),
+                small_appends: create_connection(),
                 large_appends: create_connection(),
                 control: create_connection(),
                 reads: std::array::from_fn(|_| create_connection()),
@@ -57,7 +55,8 @@ pub fn create_connector<T>(
 
 /// A server runs the requests of a connection in order, so slow kinds have connections of their own.
 struct Client {
-    small_appends: [Arc<Connection>; SMALL_APPEND_CONNECTION_COUNT],
+    /// A second one would overlap syncs, but double their number. See `journal/log-server-commits.md`.
+    small_appends: Arc<Connection>,
     large_appends: Arc<Connection>,
     control: Arc<Connection>,
     reads: [Arc<Connection>; READ_CONNECTION_COUNT],
@@ -73,9 +72,7 @@ impl LogServerClient for Client {
         let connection = match &request {
             Request::Append { batch, .. } if batch.get_size() > MAX_SMALL_BATCH_SIZE => &self.large_appends,
             // An `Open` thereby establishes the connection before the first append.
-            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => {
-                select_connection(&self.small_appends)
-            }
+            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => &self.small_appends,
             Request::Read { .. } => select_connection(&self.reads),
             _ => &self.control,
         };
@@ -83,9 +80,8 @@ impl LogServerClient for Client {
     }
 
     fn poll_responses(&self) {
-        self.small_appends
-            .iter()
-            .filter(|connection| connection.count_unanswered() > 0)
-            .for_each(|connection| connection.poll_responses());
+        if self.small_appends.count_unanswered() > 0 {
+            self.small_appends.poll_responses();
+        }
     }
 }
