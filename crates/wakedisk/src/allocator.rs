@@ -12,6 +12,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The next check is due when resident memory that grows at this rate would reach the threshold.
 const MAX_BYTES_PER_SECOND: f64 = 8e9;
+/// Purging starts this far below the bound. A busy host keeps 1.7 times its limit resident, and must stay below that point.
+const MAX_MARGIN_BYTES: u64 = 256 << 20;
 
 unsafe extern "C" {
     /// With `force`, returns the free pages of all arenas to the kernel. Any thread may call it.
@@ -37,9 +39,10 @@ fn purge_above_threshold(process: &Process, threshold_bytes: u64) -> Duration {
 /// Starts the thread that purges. A host's bound is twice its `memory_limit` plus its caches.
 pub fn start_purging(memory_limit: u64) -> Result<()> {
     let process = Process::myself().context("cannot open /proc/self")?;
+    let threshold_bytes = memory_limit.saturating_mul(2) - (memory_limit / 2).min(MAX_MARGIN_BYTES);
     let run_checks = move || {
         loop {
-            std::thread::sleep(purge_above_threshold(&process, memory_limit.saturating_add(memory_limit / 2)));
+            std::thread::sleep(purge_above_threshold(&process, threshold_bytes));
         }
     };
     std::thread::Builder::new().name("purge".to_owned()).spawn(run_checks).context("cannot start the purge thread")?;
