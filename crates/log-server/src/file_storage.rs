@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use az::StrictAs;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
-use crate::durable_write::write_durably;
 use crate::semaphore::Semaphore;
 use crate::storage::AlignedBuffer;
 use crate::{DEFAULT_SEGMENT_SIZE, Storage};
@@ -83,16 +82,6 @@ impl FileStorage {
         }
         Ok(Self { file, size, reads: Semaphore::new(MAX_CONCURRENT_READ_COUNT), _directory_lock: directory_lock })
     }
-
-    /// A sync also succeeds on a file that was deleted or truncated, whose content no later start would find.
-    fn check_file(&self) -> io::Result<()> {
-        // A query of the timestamps would make the kernel update them on the next write.
-        let status = rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK | StatxFlags::SIZE)?;
-        if status.stx_nlink == 0 || status.stx_size < self.size {
-            return Err(io::Error::other(format!("the file `{FILE_NAME}` was deleted, replaced or truncated")));
-        }
-        Ok(())
-    }
 }
 
 impl Storage for FileStorage {
@@ -109,15 +98,14 @@ impl Storage for FileStorage {
         self.file.write_all_at(bytes, offset)
     }
 
+    /// A sync also succeeds on a file that was deleted or truncated, whose content no later start would find.
     fn sync_writes(&self) -> io::Result<()> {
         self.file.sync_data()?;
-        self.check_file()
-    }
-
-    fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        match write_durably(&self.file, offset, bytes)? {
-            size if size == bytes.len() => self.check_file(),
-            size => self.write_at(offset + size as u64, &bytes[size..]).and_then(|()| self.sync_writes()),
+        // A query of the timestamps would make the kernel update them on the next write.
+        let status = rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK | StatxFlags::SIZE)?;
+        if status.stx_nlink == 0 || status.stx_size < self.size {
+            return Err(io::Error::other(format!("the file `{FILE_NAME}` was deleted, replaced or truncated")));
         }
+        Ok(())
     }
 }

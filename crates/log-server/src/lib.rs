@@ -2,7 +2,6 @@
 
 mod channel;
 pub mod client;
-mod durable_write;
 mod file_storage;
 mod journal;
 mod memory_storage;

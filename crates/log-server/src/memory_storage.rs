@@ -133,12 +133,4 @@ impl Storage for MemoryStorage {
         disk.synced_blocks.extend(std::mem::take(&mut disk.unsynced_blocks));
         Ok(())
     }
-
-    fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes)?;
-        let (disk, offsets) = (&mut *self.disk.lock(), offset..offset + bytes.len() as u64);
-        disk.check_failure(StorageOperation::Sync)?;
-        disk.synced_blocks.extend(disk.unsynced_blocks.extract_if(offsets, |_, _| true));
-        Ok(())
-    }
 }

@@ -17,11 +17,6 @@ pub trait Storage: Send + Sync + 'static {
 
     /// Makes every completed write durable.
     fn sync_writes(&self) -> io::Result<()>;
-
-    /// Writes `bytes` and makes them durable, but not necessarily any other write.
-    fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(offset, bytes).and_then(|()| self.sync_writes())
-    }
 }
 
 /// Zeroed memory whose address and length are multiples of [`BLOCK_SIZE`].

@@ -1,7 +1,5 @@
 //! Appends: any number of batches, then one sync.
 
-use std::io;
-
 use az::StrictAs;
 use bytes::Bytes;
 use wakedisk_log_protocol::{Batch, Incarnation, LogServerError, LogServerResult, Request, Response, StreamId};
@@ -9,8 +7,8 @@ use wakedisk_log_protocol::{Batch, Incarnation, LogServerError, LogServerResult,
 use super::Journal;
 use super::entry::{BatchHeader, EntryHeader, MAX_ENTRY_SIZE};
 use super::stream::{EntryLocation, Segment, StoredBatch, Stream};
+use crate::BLOCK_SIZE;
 use crate::storage::AlignedBuffer;
-use crate::{BLOCK_SIZE, Storage};
 
 /// Bounds the memory of a connection, and the time for which one write occupies the device.
 const MAX_WRITE_SIZE: usize = 512 << 10;
@@ -30,8 +28,6 @@ pub struct GroupCommit<'a> {
     /// The entries that follow the written part of the last writer's segment.
     buffer: AlignedBuffer,
     buffered_size: usize,
-    /// Some of its entries are no longer in the buffer, and are not durable yet.
-    needs_sync: bool,
     writers: Vec<SegmentWriter>,
     /// Each with its request id.
     unsynced_batches: Vec<(u64, StreamKey, StoredBatch)>,
@@ -40,7 +36,7 @@ pub struct GroupCommit<'a> {
 impl<'a> GroupCommit<'a> {
     pub fn new(journal: &'a Journal) -> Self {
         let buffer = AlignedBuffer::default();
-        Self { journal, buffer, buffered_size: 0, needs_sync: false, writers: Vec::new(), unsynced_batches: Vec::new() }
+        Self { journal, buffer, buffered_size: 0, writers: Vec::new(), unsynced_batches: Vec::new() }
     }
 
     /// Returns `None` for an append whose result [`Self::sync_batches`] will return.
@@ -141,17 +137,12 @@ impl<'a> GroupCommit<'a> {
 
     /// Passes the buffered entries to the storage, without a sync. An error fails the journal, and so every batch.
     pub fn write_buffer(&mut self) {
-        self.needs_sync |= self.buffered_size > 0;
-        self.write_buffer_with(|storage, offset, blocks| storage.write_at(offset, blocks));
-    }
-
-    fn write_buffer_with(&mut self, write_blocks: fn(&dyn Storage, u64, &[u8]) -> io::Result<()>) {
         let size = std::mem::take(&mut self.buffered_size);
         let Some(SegmentWriter { segment, .. }) = self.writers.last_mut().filter(|_| size > 0) else { return };
         let blocks = &mut self.buffer[..size.next_multiple_of(BLOCK_SIZE)];
         blocks[size..].fill(0);
         let segment_start = u64::from(segment.allocation.index) * self.journal.options.segment_size as u64;
-        let result = write_blocks(&*self.journal.storage, segment_start + segment.written_size as u64, blocks);
+        let result = self.journal.storage.write_at(segment_start + segment.written_size as u64, blocks);
         self.journal.record_failure("write", result);
         self.journal.count_written_bytes(blocks.len());
         segment.written_size += blocks.len();
@@ -163,13 +154,8 @@ impl<'a> GroupCommit<'a> {
         if !self.has_unsynced_writes() {
             return;
         }
-        if self.needs_sync {
-            self.write_buffer();
-            self.journal.record_failure("sync", self.journal.storage.sync_writes());
-            self.needs_sync = false;
-        } else {
-            self.write_buffer_with(|storage, offset, blocks| storage.write_durably(offset, blocks));
-        }
+        self.write_buffer();
+        self.journal.record_failure("sync", self.journal.storage.sync_writes());
         let mut state = self.journal.state.lock();
         for SegmentWriter { stream: (id, incarnation), mut segment, .. } in self.writers.drain(..) {
             if let Ok(stream) = state.get_open_stream(id, incarnation) {
