@@ -40,6 +40,15 @@ install_conda_package() {
 install_conda_package minio minio-server target/tools
 install_conda_package cargo-deny cargo-deny target/deny
 
+# Installing this package would start a Prometheus server. Later releases have promtool in a package of its own.
+if ! command -v promtool >/dev/null && [[ ! -x target/tools/bin/promtool ]]; then
+  download_directory=$(mktemp -d)
+  (cd "$download_directory" && { apt-get -q download promtool 2>/dev/null || apt-get -q download prometheus; })
+  dpkg --extract "$download_directory"/*.deb "$download_directory"
+  install -D "$download_directory/usr/bin/promtool" target/tools/bin/promtool
+  rm -r "$download_directory"
+fi
+
 if [[ ! -x target/openapi/bin/openapi-spec-validator ]]; then
   python3 -m venv target/openapi
   target/openapi/bin/pip install --quiet --disable-pip-version-check openapi-spec-validator
