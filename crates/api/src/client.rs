@@ -179,6 +179,12 @@ impl Client {
         self
     }
 
+    /// Returns a client that sends [`crate::TENANT_SCOPE_HEADER`].
+    pub fn with_tenant_scope(mut self, tenant: &str, name_prefix: &str) -> Self {
+        self.restrictions.push((crate::TENANT_SCOPE_HEADER, format!("{tenant} {name_prefix}")));
+        self
+    }
+
     /// Returns a client with the same token and options for another host.
     pub fn with_api_url(&self, api_url: &str) -> Result<Self, ApiError> {
         Ok(Self { api_url: parse_api_url(api_url)?, probe: Arc::default(), ..self.clone() })

@@ -79,6 +79,19 @@ pub struct Activity {
     pub flush_latency: Option<Latency>,
 }
 
+/// All requests of a guest since its wake.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IoTotals {
+    pub read_count: u64,
+    pub read_bytes: u64,
+    /// Includes trims.
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub flush_count: u64,
+    /// The counts begin later than the wake, because the daemon has crashed or was upgraded from release 0.4.0.
+    pub is_partial: bool,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Latency {
     pub p50_microseconds: u64,

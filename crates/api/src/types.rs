@@ -9,7 +9,7 @@ pub use reqwest::Certificate;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Activity, Labels, LastHolder, Parent};
+use crate::{Activity, IoTotals, Labels, LastHolder, Parent};
 
 /// The most disks in one page of a list.
 pub const MAX_PAGE_SIZE: usize = 1000;
@@ -19,6 +19,9 @@ pub const VERSION_HEADER: &str = "wakedisk-if-version";
 /// Marks a forwarded request that must not exceed the receiver's default rate limits. It lacks the prefix `wakedisk-`,
 /// so that a host without such a ceiling ignores it.
 pub const CAPPED_LIMITS_HEADER: &str = "x-wakedisk-capped-limits";
+
+/// Restricts a forwarded request to one tenant's disks. It has the tenant, a space, and the prefix of the token's scope.
+pub const TENANT_SCOPE_HEADER: &str = "wakedisk-tenant-scope";
 
 /// The value of [`WakeRequest::on`] that selects a healthy, lightly loaded host.
 pub const AUTO_HOST: &str = "auto";
@@ -80,6 +83,10 @@ pub struct Disk {
     /// `unflushed_writes` until it re-attaches the disk, or a wake or a discarding sleep accepts the last flush.
     #[serde(default)]
     pub may_lack_writes: bool,
+    /// Only in the response to a sleep: the requests of the attachment in `last_holder`, if that sleep has ended it, or a
+    /// recent one on the same host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attachment_io: Option<IoTotals>,
 }
 
 /// The result of a request that creates a disk unless it exists.
@@ -196,6 +203,8 @@ pub struct ExportStatus {
     pub is_missing_flushes: bool,
     /// Null if the holder runs a release before 0.3.0.
     pub activity: Option<Activity>,
+    /// The attachment's requests so far. Null if the holder runs release 0.4.0.
+    pub attachment_io: Option<IoTotals>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

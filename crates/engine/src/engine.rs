@@ -40,6 +40,7 @@ use crate::packs::PackStore;
 use crate::packs::fetcher::Fetcher;
 use crate::packs::reader::PackReader;
 use crate::prefetch::Prefetcher;
+use crate::quota::{QuotaServices, Quotas};
 use crate::takeover::{
     BindingError, Goal, Peer, PeerBinding, Peers, Recoverer, Recoveries, TakeoverRequest, run_watcher,
 };
@@ -305,7 +306,16 @@ impl Engine {
             supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
         }
 
+        let quotas = Quotas::new(QuotaServices {
+            environment: environment.clone(),
+            supervisor: supervisor.clone(),
+            store: store.clone(),
+            gate: gate.clone(),
+            heads: heads.clone(),
+            index: index.clone(),
+        });
         let manager = Arc::new_cyclic(|this| DiskManager {
+            quotas,
             catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone()),
             creator: HeadCreator::new(
                 config.clone(),
@@ -371,7 +381,8 @@ impl Engine {
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
         let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
-        _ = tokio::join!(save_cache, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
+        let return_grants = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.quotas.return_grants());
+        _ = tokio::join!(save_cache, return_grants, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
         _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.collector.store_pending_work()).await;
         self.supervisor.stop_tasks();
         results.into_iter().try_for_each(|result| result.map(drop))

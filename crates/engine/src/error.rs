@@ -17,6 +17,12 @@ pub enum EngineError {
     NotFound(String),
     #[error("{0}")]
     AlreadyExists(String),
+    /// The disk does not belong to the tenant of the request.
+    #[error("{0}")]
+    Forbidden(String),
+    /// The operation had no effect.
+    #[error("{0}")]
+    QuotaExceeded(String),
     #[error("disk {name} is awake on host {} ({})", holder.host_name, holder.api_url)]
     HeldElsewhere { name: DiskName, holder: HolderInfo },
     /// Another host has suspended the disk, so a wake has to be forced.

@@ -17,6 +17,7 @@ mod pacing;
 mod packs;
 mod prefetch;
 mod protocol;
+mod quota;
 mod takeover;
 mod tenants;
 mod util;
@@ -32,16 +33,18 @@ pub use lifecycle::{
     Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage,
     DiskSpecification, DiskUsage, FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport,
     Import, InheritedSnapshot, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState,
-    WakeMode, check_labels,
+    UsageCursor, UsagePage, UsageScan, WakeMode, check_labels,
 };
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
+pub use quota::{Quotas, find_accounts};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use tenants::{DiskKeys, KeyProvider, KeyStoreAccess, RewrapReport, TenantAdmin, TenantInfo, TenantPage};
 pub use util::precondition::{DiskVersion, Precondition};
-pub use util::request_scope::RequestScope;
+pub use util::request_scope::{RequestScope, TenantScope};
+pub use util::tenant_scope::check_tenant;
 pub use wakedisk_format::{
-    AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId, LOG_STORE_COUNT,
+Account, QuotaAmount,    AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId, LOG_STORE_COUNT,
     Labels, LastHolder, LogId, LogStoreAddress, MAX_DISK_SIZE, ReleaseReason, SERVER_GROUP_SIZES, SecretKey,
     SnapshotName, TenantName, TenantState,
 };

@@ -48,6 +48,7 @@ impl Invariants for BucketFormat {}
 impl Invariants for GcClock {}
 impl Invariants for GcBatch {}
 impl Invariants for GcAudit {}
+impl Invariants for crate::QuotaLedger {}
 impl Invariants for Marker {}
 impl Invariants for MasterKeyRecord {}
 impl Invariants for GroupMarker {}

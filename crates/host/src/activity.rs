@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use az::SaturatingAs;
-use wakedisk_api::{Activity, Latency};
+use wakedisk_api::{Activity, IoTotals, Latency};
 
 const INTERVAL_SECONDS: u64 = 10;
 /// The window is the current interval and this many before it.
@@ -31,6 +31,18 @@ pub struct ActivityWindow {
     /// The interval number and the microseconds of the latest flushes.
     flush_samples: VecDeque<(u32, u32)>,
     flush_check: FlushCheck,
+    /// The attachment's requests that are in no element of `intervals`.
+    earlier_totals: IoTotals,
+}
+
+impl Counts {
+    fn add_to(&self, totals: &mut IoTotals) {
+        totals.read_count += self.read_count;
+        totals.read_bytes += self.read_bytes;
+        totals.write_count += self.write_count;
+        totals.written_bytes += self.written_bytes;
+        totals.flush_count += self.flush_count;
+    }
 }
 
 /// Detects a client that sends no flush within [`MAX_TIME_WITHOUT_FLUSH`] of its first write.
@@ -53,10 +65,26 @@ impl ActivityWindow {
         self.last_request_at = self.last_request_at.max(now);
         let interval = now.as_secs() / INTERVAL_SECONDS;
         if self.intervals.back().is_none_or(|(newest, _)| *newest < interval) {
-            self.intervals.retain(|(number, _)| *number >= get_first_interval(now));
+            while let Some((_, counts)) = self.intervals.pop_front_if(|(number, _)| *number < get_first_interval(now)) {
+                counts.add_to(&mut self.earlier_totals);
+            }
             self.intervals.push_back((interval, Counts::default()));
         }
         &mut self.intervals.back_mut().expect("an interval was added").1
+    }
+
+    pub fn get_totals(&self) -> IoTotals {
+        let mut totals = self.earlier_totals;
+        self.intervals.iter().for_each(|(_, counts)| counts.add_to(&mut totals));
+        totals
+    }
+
+    /// Adds the requests that earlier processes have served. `None` means that they are unknown.
+    pub fn add_earlier_totals(&mut self, totals: Option<IoTotals>) {
+        let IoTotals { read_count, read_bytes, write_count, written_bytes, flush_count, .. } =
+            totals.unwrap_or_default();
+        Counts { read_count, read_bytes, write_count, written_bytes, flush_count }.add_to(&mut self.earlier_totals);
+        self.earlier_totals.is_partial = totals.is_none_or(|totals| totals.is_partial);
     }
 
     pub fn record_new_client(&mut self) {
@@ -138,4 +166,6 @@ fn reports_only_the_requests_of_the_last_minute() {
         window.summarize(seconds(600)),
         Activity { idle_seconds: 585, window_seconds: 60, ..Activity::default() }
     );
+    window.record_request(seconds(600)).read_count += 1;
+    assert_eq!(window.get_totals(), IoTotals { read_count: 2, flush_count: 201, ..IoTotals::default() });
 }

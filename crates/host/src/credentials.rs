@@ -95,6 +95,7 @@ impl Credentials {
         self.tokens.replace_table(load_tokens(&token_file)?);
         if let Some(daemon) = daemon {
             daemon.peers.replace_token(self.tokens.get_host_token());
+            daemon.set_quotas(self.tokens.get_table().get_quotas());
         }
         self.token_file = token_file;
         tracing::info!("reloaded the API tokens");

@@ -1,5 +1,6 @@
 //! The components of one host, and the time limits of the API requests that use them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,9 +8,9 @@ use async_trait::async_trait;
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits, LogServer};
+use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits, LogServer, Quota};
 use wakedisk_backup::{Backup, Peers};
-use wakedisk_engine::{Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo};
+use wakedisk_engine::{Account, QuotaAmount, Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo};
 use wakedisk_store::Environment;
 
 use crate::config::{DaemonConfig, DaemonDependencies};
@@ -58,6 +59,7 @@ pub struct Daemon {
     pub credential_error: Mutex<Option<String>>,
     /// The same for the master keys.
     pub master_key_error: Mutex<Option<String>>,
+    quotas: Mutex<BTreeMap<Account, Quota>>,
 }
 
 impl Daemon {
@@ -115,12 +117,31 @@ impl Daemon {
             name_scan_permits: Arc::new(Semaphore::new(MAX_NAME_SCAN_COUNT)),
             credential_error: Mutex::default(),
             master_key_error: Mutex::default(),
+            quotas: Mutex::default(),
         });
         if let Some(backup) = daemon.backup.clone() {
             let peers = daemon.clone();
             daemon.environment.spawn(async move { backup.run_schedule(&*peers).await });
         }
         Ok(daemon)
+    }
+
+    /// Replaces all quotas, also those of the awake disks.
+    pub fn set_quotas(&self, quotas: BTreeMap<Account, Quota>) {
+        let (mut amounts, mut rates) = (BTreeMap::new(), BTreeMap::new());
+        for (account, &Quota { disks, size, iops, bandwidth }) in &quotas {
+            let amount = QuotaAmount { disk_count: disks.unwrap_or(u64::MAX), size: size.unwrap_or(u64::MAX) };
+            amounts.extend((amount != QuotaAmount::UNLIMITED).then(|| (account.clone(), amount)));
+            rates.insert(account.clone(), Limits { iops, bandwidth });
+        }
+        self.engine.quotas.set_limits(amounts);
+        self.exports.rate_quotas.set_limits(rates);
+        self.exports.list_exports().iter().for_each(|export| self.exports.rate_quotas.attach_device(&export.device));
+        *self.quotas.lock() = quotas;
+    }
+
+    pub fn get_quota(&self, account: &Account) -> Option<Quota> {
+        self.quotas.lock().get(account).copied()
     }
 
     pub fn get_host(&self) -> Host {

@@ -65,6 +65,8 @@ impl From<EngineError> for HostError {
             }
             EngineError::Suspended(_) => ErrorKind::HeldElsewhere,
             EngineError::InvalidArgument(_) => ErrorKind::InvalidArgument,
+            EngineError::Forbidden(_) => ErrorKind::Forbidden,
+            EngineError::QuotaExceeded(_) => ErrorKind::QuotaExceeded,
             EngineError::NotFound(_) => ErrorKind::NotFound,
             EngineError::AlreadyExists(_) => ErrorKind::AlreadyExists,
             EngineError::Conflict(_) => ErrorKind::Conflict,

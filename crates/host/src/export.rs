@@ -9,6 +9,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
 
 use crate::error::{HostError, HostResult};
+use crate::limiter::merge_limits;
 use crate::metered_device::MeteredDevice;
 use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, OpenBarrier, SocketOptions, Sockets};
 
@@ -96,6 +97,13 @@ impl Export {
     pub async fn suspend(&self) {
         self.begin_draining(Phase::Suspending);
         self.socket.clone().suspend().await;
+        let mut description = self.description.lock();
+        let final_description = ExportDescription { io_totals: Some(self.device.get_totals()), ..description.clone() };
+        let metadata = final_description.encode();
+        if metadata.len() <= wakedisk_journal::MAX_METADATA_SIZE {
+            *description = final_description;
+            self.disk().set_journal_metadata(metadata);
+        }
     }
 
     /// Completes the requests in flight. The guest waits until another process serves the result.
@@ -184,7 +192,7 @@ impl Export {
             attachment: self.disk().attachment_id().to_string(),
             protocol: self.options.protocol,
             uri: self.socket.uri().to_owned(),
-            limits: self.device.limiter.get_limits(),
+            limits: self.device.limiter.get_effective_limits(),
             durable_generation: status.durable_generation,
             checkpoint_generation: status.checkpoint_generation,
             dirty_bytes: status.dirty_bytes,
@@ -194,6 +202,7 @@ impl Export {
             oldest_unflushed_write_seconds: status.unflushed_write_age.map(|age| age.as_secs()),
             is_missing_flushes: self.device.is_missing_flushes(),
             activity: Some(self.device.get_activity()),
+            attachment_io: Some(self.device.get_totals()),
         }
     }
 
@@ -206,8 +215,4 @@ impl Export {
         }
         self.device.limiter.is_throttling().then(|| "the disk has reached its IOPS or bandwidth limit".into())
     }
-}
-
-pub fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
-    Limits { iops: limits.iops.or(fallback.iops), bandwidth: limits.bandwidth.or(fallback.bandwidth) }
 }

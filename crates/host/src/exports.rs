@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{Attachment, ErrorKind, Limits, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, ErrorKind, IoTotals, Limits, Protocol, WakeRequest};
 use wakedisk_engine::{
     AttachmentId, ContentVersion, Creation, Disk, DiskInfo, DiskName, Engine, EngineError, ForkSpecification, LogId,
-    RequestScope, WakeMode,
+    RequestScope, WakeMode, check_tenant,
 };
 use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
@@ -20,13 +21,16 @@ use wakedisk_store::Environment;
 use crate::config::DaemonConfig;
 use crate::cordon::Cordon;
 use crate::error::{HostError, HostResult};
-use crate::export::{Export, Phase, merge_limits};
+use crate::export::{Export, Phase};
+use crate::limiter::merge_limits;
 use crate::metered_device::MeteredDevice;
 use crate::metrics::Metrics;
+use crate::rate_quotas::RateQuotas;
 use crate::sockets::{DetachedSocket, ExportDescription, SocketOptions, Sockets};
 
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_FINAL_TOTALS_COUNT: usize = 8192;
 
 /// Owns every [`Export`]. An export changes its phase only inside [`Self::run_exclusively`], or when its disk is lost.
 pub struct Exports {
@@ -34,6 +38,7 @@ pub struct Exports {
     pub engine: Arc<Engine>,
     pub sockets: Arc<dyn Sockets>,
     pub cordon: Arc<Cordon>,
+    pub rate_quotas: RateQuotas,
     /// The log of the process that hands, or has handed, all its disks to this one.
     pub predecessor_log_id: Mutex<Option<LogId>>,
     /// The attachments of that process, until the transfer has ended.
@@ -48,6 +53,8 @@ pub struct Exports {
     pub are_requests_expired: CancellationToken,
     drain_changed: tokio::sync::Notify,
     pub metrics: Arc<Metrics>,
+    /// Those of the attachments that this host has recently put to sleep.
+    final_totals: Cache<AttachmentId, IoTotals>,
     state: Mutex<State>,
 }
 
@@ -136,6 +143,8 @@ impl Exports {
             drain_changed: tokio::sync::Notify::new(),
             are_requests_expired: CancellationToken::new(),
             cordon: Arc::default(),
+            rate_quotas: RateQuotas::default(),
+            final_totals: Cache::new(MAX_FINAL_TOTALS_COUNT),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),
             state: Mutex::default(),
@@ -186,8 +195,15 @@ impl Exports {
         task.await
     }
 
+    /// Omits a disk of another tenant than that of the request.
     pub fn get_export(&self, name: &DiskName) -> Option<Arc<Export>> {
-        self.state.lock().exports.get(name).cloned()
+        let export = self.state.lock().exports.get(name).cloned();
+        export.filter(|export| check_tenant(name, export.disk().tenant().map(|tenant| &tenant.name)).is_ok())
+    }
+
+    /// Returns the requests of the last attachment of the sleeping disk `info`, if this host has recently ended it.
+    pub fn find_final_totals(&self, info: &DiskInfo) -> Option<IoTotals> {
+        self.final_totals.get(&info.details.last_holder.as_ref().filter(|_| info.holder.is_none())?.attachment_id)
     }
 
     pub fn list_exports(&self) -> Vec<Arc<Export>> {
@@ -323,11 +339,13 @@ impl Exports {
         let device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
         if !matches!(source, ExportSource::Wake) {
             device.skip_flush_check();
+            device.add_earlier_totals(None);
         }
+        self.rate_quotas.attach_device(&device);
         let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
         let description =
-            ExportDescription { disk: name.to_string(), options, limits, store: self.config.store_name.clone() };
+            ExportDescription { disk: name.to_string(), options, limits, store: self.config.store_name.clone(), io_totals: None };
         let bind_export = async {
             match self.prepare_journal(&disk, &description).await {
                 // The guest is connected already, and loses only its protection against a crash.
@@ -352,6 +370,8 @@ impl Exports {
         };
         tracing::info!(disk = %name, epoch = export.disk().get_status().epoch, protocol = %options.protocol, "disk is awake");
         self.state.lock().exports.insert(name, export.clone());
+        // A reload of the quotas may have missed this export.
+        self.rate_quotas.attach_device(&export.device);
         self.environment.spawn(self.clone().remove_export_when_closed(export.clone()));
         Ok(export)
     }
@@ -534,7 +554,14 @@ impl Exports {
         };
         self.remove_export(export);
         self.remove_attachment(export.disk().attachment_id()).await;
-        tracing::info!(disk = %info.name, generation = info.generation, "disk is asleep");
+        let (attachment, totals) = (export.disk().attachment_id(), export.device.get_totals());
+        self.final_totals.insert(attachment, totals);
+        let IoTotals { read_count, read_bytes, write_count, written_bytes, flush_count, is_partial } = totals;
+        tracing::info!(
+            disk = %info.name, generation = info.generation, %attachment,
+            read_count, read_bytes, write_count, written_bytes, flush_count, is_partial,
+            "disk is asleep"
+        );
         Ok(info)
     }
 

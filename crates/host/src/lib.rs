@@ -31,6 +31,7 @@ mod mount_service;
 mod peers;
 mod placement;
 mod process;
+mod rate_quotas;
 mod restart;
 mod restrictions;
 mod resumption;

@@ -1,6 +1,7 @@
-//! Per-disk limits on IOPS and bandwidth, by the generic cell rate algorithm.
+//! Limits on IOPS and bandwidth, by the generic cell rate algorithm.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -40,11 +41,13 @@ struct State {
     iops_horizon: Instant,
     /// The same for the bandwidth limit.
     bandwidth_horizon: Instant,
+    /// The limiters that this one shares with other disks. Each request passes them too.
+    parents: Arc<[Arc<Limiter>]>,
 }
 
 impl State {
     fn new(limits: Limits) -> Self {
-        Self { limits, iops_horizon: Instant::now(), bandwidth_horizon: Instant::now() }
+        Self { limits, iops_horizon: Instant::now(), bandwidth_horizon: Instant::now(), parents: Arc::default() }
     }
 
     /// How long a request must wait at `now`. A request's own cost delays only its successors.
@@ -82,13 +85,32 @@ impl Limiter {
     pub fn set_limits(&self, limits: Limits) {
         let mut state = self.state.lock();
         if state.limits != limits {
-            *state = State::new(limits);
-            self.is_limited.store(limits != Limits::default(), Ordering::Relaxed);
-            self.limits_changed.notify_waiters();
+            *state = State { parents: state.parents.clone(), ..State::new(limits) };
+            self.publish_change(&state);
         }
     }
 
-    /// Until the result is dropped, [`Self::acquire`] neither delays nor charges requests. The limits stay as they are.
+    pub fn set_parents(&self, parents: Arc<[Arc<Limiter>]>) {
+        let mut state = self.state.lock();
+        if !state.parents.iter().map(Arc::as_ptr).eq(parents.iter().map(Arc::as_ptr)) {
+            state.parents = parents;
+            self.publish_change(&state);
+        }
+    }
+
+    fn publish_change(&self, state: &State) {
+        self.is_limited.store(state.limits != Limits::default() || !state.parents.is_empty(), Ordering::Relaxed);
+        self.limits_changed.notify_waiters();
+    }
+
+    /// Returns the lowest of this limiter's limits and its parents'.
+    pub fn get_effective_limits(&self) -> Limits {
+        let state = self.state.lock();
+        let lower = |limits, ceiling| merge_limits(cap_limits(limits, ceiling), ceiling);
+        state.parents.iter().map(|parent| parent.get_limits()).fold(state.limits, lower)
+    }
+
+    /// Until the result is dropped, [`Self::acquire`] delays no request, and charges only the parents. The limits stay as they are.
     pub fn begin_bypass(&self) -> BypassGuard<'_> {
         self.bypass_permanently();
         BypassGuard(self)
@@ -107,14 +129,19 @@ impl Limiter {
     /// Whether a request that arrived now would wait.
     #[inline]
     pub fn is_throttling(&self) -> bool {
-        self.is_limited() && !self.state.lock().get_delay(Instant::now()).is_zero()
+        self.is_limited() && {
+            let state = self.state.lock();
+            !state.get_delay(Instant::now()).is_zero() || state.parents.iter().any(|parent| parent.is_throttling())
+        }
     }
 
     /// Accounts for a request that ran without [`Self::acquire`].
     #[inline]
     pub fn charge_request(&self, byte_count: usize) {
         if self.is_limited() {
-            self.state.lock().charge_request(Instant::now(), byte_count);
+            let mut state = self.state.lock();
+            state.charge_request(Instant::now(), byte_count);
+            state.parents.iter().for_each(|parent| parent.charge_request(byte_count));
         }
     }
 
@@ -123,23 +150,64 @@ impl Limiter {
         if !self.is_limited() {
             return false;
         }
-        let (_queue_guard, mut has_waited) = match self.queue.try_lock() {
+        // Holding the queue lets only one request of each disk wait for a parent, so the disks share that equally.
+        let (_queue_guard, mut has_waited) = self.wait_for_turn().await;
+        let parents = self.state.lock().parents.clone();
+        for parent in parents.iter() {
+            let turn = tokio::select! {
+                biased;
+                turn = parent.wait_for_turn() => Some(turn),
+                () = self.wait_for_bypass() => None,
+            };
+            has_waited |= turn.as_ref().is_none_or(|(_, has_waited)| *has_waited);
+            // A bypassed request counts too, or repeated sleeps would lift a quota.
+            parent.charge_request(byte_count);
+        }
+        if !self.is_bypassed() {
+            self.state.lock().charge_request(Instant::now(), byte_count);
+        }
+        has_waited
+    }
+
+    fn is_bypassed(&self) -> bool {
+        self.bypass_count.load(Ordering::SeqCst) > 0
+    }
+
+    async fn wait_for_bypass(&self) {
+        loop {
+            let limits_changed = self.limits_changed.notified();
+            if self.is_bypassed() {
+                return;
+            }
+            limits_changed.await;
+        }
+    }
+
+    /// Waits until this limiter's own limits admit the next request. Also returns whether it had to wait.
+    async fn wait_for_turn(&self) -> (tokio::sync::MutexGuard<'_, ()>, bool) {
+        let (queue_guard, mut has_waited) = match self.queue.try_lock() {
             Ok(guard) => (guard, false),
             Err(_) => (self.queue.lock().await, true),
         };
         loop {
             let limits_changed = self.limits_changed.notified();
-            if self.bypass_count.load(Ordering::SeqCst) > 0 {
-                return has_waited;
-            }
-            let delay = self.state.lock().get_delay(Instant::now());
+            let delay = if self.is_bypassed() { Duration::ZERO } else { self.state.lock().get_delay(Instant::now()) };
             has_waited |= !delay.is_zero();
             if delay.is_zero() || tokio::time::timeout(delay, limits_changed).await.is_err() {
-                self.charge_request(byte_count);
-                return has_waited;
+                return (queue_guard, has_waited);
             }
         }
     }
+}
+
+pub fn merge_limits(limits: Limits, fallback: Limits) -> Limits {
+    Limits { iops: limits.iops.or(fallback.iops), bandwidth: limits.bandwidth.or(fallback.bandwidth) }
+}
+
+/// Lowers each limit that `limits` has to that in `ceiling`.
+pub fn cap_limits(limits: Limits, ceiling: Limits) -> Limits {
+    let cap = |limit: Option<NonZeroU64>, maximum: Option<_>| Some(limit?.min(maximum.unwrap_or(NonZeroU64::MAX)));
+    Limits { iops: cap(limits.iops, ceiling.iops), bandwidth: cap(limits.bandwidth, ceiling.bandwidth) }
 }
 
 #[cfg(test)]
@@ -200,6 +268,18 @@ mod tests {
         assert_eq!(milliseconds, 5);
         drop(bypass);
         assert_eq!(measure_milliseconds(&limiter, 1, 0).await, 895);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn disks_share_a_parent_equally_and_no_bypass_lifts_it() {
+        let (parent, disks) = (Arc::new(create_limiter(100, 0)), [create_limiter(0, 0), create_limiter(1000, 0)]);
+        disks.iter().for_each(|disk| disk.set_parents([parent.clone()].into()));
+        let milliseconds =
+            tokio::join!(measure_milliseconds(&disks[0], 900, 0), measure_milliseconds(&disks[1], 101, 0));
+        assert!(milliseconds.0 == 9900 && milliseconds.1 <= 2020, "milliseconds={milliseconds:?}");
+        disks[0].bypass_permanently();
+        assert_eq!(measure_milliseconds(&disks[0], 100, 0).await, 0);
+        assert_eq!(measure_milliseconds(&disks[1], 1, 0).await, 1010);
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
-use wakedisk_api::{Activity, Limits};
+use wakedisk_api::{Activity, IoTotals, Limits};
 use wakedisk_block::{BlockDevice, BlockError, Extent, GuestScope};
 use wakedisk_engine::Disk;
 
@@ -57,6 +57,15 @@ impl MeteredDevice {
 
     pub fn get_activity(&self) -> Activity {
         self.activity.lock().summarize(self.opened_at.elapsed())
+    }
+
+    pub fn get_totals(&self) -> IoTotals {
+        self.activity.lock().get_totals()
+    }
+
+    /// See [`ActivityWindow::add_earlier_totals`].
+    pub fn add_earlier_totals(&self, totals: Option<IoTotals>) {
+        self.activity.lock().add_earlier_totals(totals);
     }
 
     /// Waits until no flush is running. Until the result is dropped, none starts or is answered.

@@ -17,8 +17,8 @@ use wakedisk_engine::{DiskName, HostInfo, LogId, TakeoverInfo};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::host_directory::DEAD_HOST_RETENTION;
+use crate::limiter::cap_limits;
 use crate::peers::PROBE_TIMEOUT;
-use crate::restrictions::cap_limits;
 
 /// A burst of wakes shares one listing of this age at most.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);

@@ -1,11 +1,13 @@
 //! What restricts the current API request besides its deadline. It must also hold on a host to which the request is
 //! forwarded, although that host sees only this host's token.
 
-use std::num::NonZeroU64;
+use std::sync::Arc;
 
-use axum::http::HeaderMap;
-use wakedisk_api::{CAPPED_LIMITS_HEADER, Client, Limits, VERSION_HEADER};
+use axum::http::{HeaderMap, HeaderValue};
+use wakedisk_api::{CAPPED_LIMITS_HEADER, Client, Limits, TENANT_SCOPE_HEADER, VERSION_HEADER};
+use wakedisk_engine::{RequestScope, TenantScope};
 
+use crate::error::{HostError, HostResult};
 use crate::tokens::Principal;
 
 tokio::task_local! {
@@ -17,15 +19,26 @@ pub struct Restrictions {
     version: Option<String>,
     /// The default rate limits of the disk's holder are a ceiling.
     are_limits_capped: bool,
+    tenant: Option<Arc<TenantScope>>,
+}
+
+fn parse_tenant_scope(header: &HeaderValue) -> HostResult<TenantScope> {
+    let parse_header = || {
+        let (tenant, name_prefix) = header.to_str().ok()?.split_once(' ')?;
+        Some(TenantScope { tenant: tenant.parse().ok()?, name_prefix: name_prefix.to_owned() })
+    };
+    parse_header().ok_or_else(|| HostError::invalid_argument(format!("{TENANT_SCOPE_HEADER} is not `TENANT PREFIX`")))
 }
 
 impl Restrictions {
-    pub fn new(headers: &HeaderMap, principal: Option<&Principal>) -> Self {
-        Self {
+    pub fn new(headers: &HeaderMap, principal: Option<&Principal>) -> HostResult<Self> {
+        let forwarded_tenant = headers.get(TENANT_SCOPE_HEADER).map(parse_tenant_scope).transpose()?;
+        Ok(Self {
+            tenant: principal.and_then(Principal::get_tenant_scope).or(forwarded_tenant).map(Arc::new),
             version: headers.get(VERSION_HEADER).map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned()),
             are_limits_capped: matches!(principal, Some(Principal::Disks { .. }))
                 || headers.contains_key(CAPPED_LIMITS_HEADER),
-        }
+        })
     }
 
     pub fn get_current() -> Self {
@@ -37,11 +50,15 @@ impl Restrictions {
     }
 
     pub async fn run_request<T>(self, request: impl Future<Output = T>) -> T {
-        CURRENT_RESTRICTIONS.scope(self, request).await
+        RequestScope::run_for_tenant(self.tenant.clone(), CURRENT_RESTRICTIONS.scope(self, request)).await
     }
 
     pub fn restrict_client(&self, client: Client) -> Client {
         let client = if self.are_limits_capped { client.with_capped_limits() } else { client };
+        let client = match &self.tenant {
+            Some(scope) => client.with_tenant_scope(scope.tenant.as_str(), &scope.name_prefix),
+            None => client,
+        };
         if let Some(version) = &self.version { client.with_version(version) } else { client }
     }
 
@@ -49,10 +66,4 @@ impl Restrictions {
     pub fn get_limit_ceiling(&self, default_limits: Limits) -> Limits {
         if self.are_limits_capped { default_limits } else { Limits::default() }
     }
-}
-
-/// Lowers each limit that `limits` has to that in `ceiling`.
-pub fn cap_limits(limits: Limits, ceiling: Limits) -> Limits {
-    let cap = |limit: Option<NonZeroU64>, maximum: Option<_>| Some(limit?.min(maximum.unwrap_or(NonZeroU64::MAX)));
-    Limits { iops: cap(limits.iops, ceiling.iops), bandwidth: cap(limits.bandwidth, ceiling.bandwidth) }
 }

@@ -104,7 +104,7 @@ async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId)
         return Ok(());
     }
     let journal = open_journal(exports, attachment_id).await?;
-    let ExportDescription { disk, options, limits, store } =
+    let ExportDescription { disk, options, limits, store, io_totals } =
         serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
     if store != exports.config.store_name {
         let own_store = &exports.config.store_name;
@@ -125,7 +125,8 @@ async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId)
                     _ => Failure::Postponed(cause),
                 }
             })?;
-            exports.open_export(disk, options, limits, ExportSource::Resumption).await.map_err(Failure::Refused)?;
+            let export = exports.open_export(disk, options, limits, ExportSource::Resumption).await;
+            export.map_err(Failure::Refused)?.device.add_earlier_totals(io_totals);
             exports.metrics.resumptions.inc();
             Ok(())
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use wakedisk_api::{Limits, Protocol};
+use wakedisk_api::{IoTotals, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
 use wakedisk_export::DetachedServer;
@@ -46,6 +46,9 @@ pub struct ExportDescription {
     pub limits: Limits,
     /// The store that holds the disk.
     pub store: String,
+    /// Set only by a suspension, so the totals of an attachment that is resumed after a crash are partial.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub io_totals: Option<IoTotals>,
 }
 
 impl ExportDescription {

@@ -2,22 +2,24 @@
 
 mod conversion;
 mod file;
+mod quota;
 
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use parking_lot::RwLock;
 use subtle::ConstantTimeEq;
 use wakedisk_api::ErrorKind;
-use wakedisk_engine::DiskName;
+use wakedisk_engine::{Account, DiskName, TenantName, TenantScope};
 
 pub use self::conversion::convert_token_file;
 pub use self::file::{TokenEntry, TokenTable};
 use crate::error::{HostError, HostResult};
 
-const SCOPE_SYNTAX: &str = "host, admin, read-only, metrics, backup, or prefix=TEXT with any number of fork-from=TEXT";
+const SCOPE_SYNTAX: &str =
+    "host, admin, read-only, metrics, backup, or prefix=TEXT, tenant=NAME or both, with any number of fork-from=TEXT";
 
 /// The sender of a request, as far as its token's scope tells.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,10 +34,11 @@ pub enum Principal {
     /// May list and export every disk, and change nothing but the snapshots that backups take.
     Backup,
     /// May do everything to the disks whose names start with `prefix`, and fork the snapshots of those whose names start
-    /// with one of `source_prefixes`.
+    /// with one of `source_prefixes`. With `tenant`, the former must belong to that tenant, as do those that it creates.
     Disks {
         prefix: String,
         source_prefixes: Vec<String>,
+        tenant: Option<TenantName>,
     },
 }
 
@@ -45,6 +48,28 @@ impl Principal {
         match self {
             Self::Disks { prefix, .. } => prefix,
             _ => "",
+        }
+    }
+
+    pub fn get_tenant_scope(&self) -> Option<TenantScope> {
+        let Self::Disks { prefix, tenant, .. } = self else { return None };
+        Some(TenantScope { tenant: tenant.clone()?, name_prefix: prefix.clone() })
+    }
+
+    /// Returns the disks that the quota of a token with this scope covers.
+    pub fn get_account(&self) -> Option<Account> {
+        let Self::Disks { prefix, tenant, .. } = self else { return None };
+        Some(tenant.clone().map_or_else(|| Account::Prefix(prefix.clone()), Account::Tenant))
+    }
+
+    /// Returns the tenant for a request that names `requested`. Fails unless this principal may act for that one.
+    pub fn resolve_tenant(&self, requested: Option<TenantName>) -> HostResult<Option<TenantName>> {
+        match (self, requested) {
+            (Self::Disks { tenant, .. }, Some(name)) if tenant.as_ref() != Some(&name) => {
+                Err(self.refuse_request(&format!("tenant {name}")))
+            }
+            (Self::Disks { tenant, .. }, _) => Ok(tenant.clone()),
+            (_, requested) => Ok(requested),
         }
     }
 
@@ -76,7 +101,8 @@ impl fmt::Display for Principal {
             Self::ReadOnly => "read-only",
             Self::Metrics => "metrics",
             Self::Backup => "backup",
-            Self::Disks { prefix, source_prefixes } => {
+            Self::Disks { prefix, source_prefixes, tenant } => {
+                tenant.iter().try_for_each(|tenant| write!(formatter, "tenant={tenant} "))?;
                 write!(formatter, "prefix={prefix}")?;
                 return source_prefixes.iter().try_for_each(|prefix| write!(formatter, " fork-from={prefix}"));
             }
@@ -96,15 +122,23 @@ impl FromStr for Principal {
             ensure!(is_valid, "{key} must be followed by the start of a disk name, without quotes or wildcards");
             Ok(prefixes)
         };
-        let (prefixes, source_prefixes) = (parse_prefixes("prefix=")?, parse_prefixes("fork-from=")?);
+        let (mut prefixes, source_prefixes) = (parse_prefixes("prefix=")?, parse_prefixes("fork-from=")?);
+        let tenant = words.iter().find_map(|word| word.strip_prefix("tenant=")).map(str::parse::<TenantName>);
+        let tenant = tenant.transpose().ok().context("tenant= must be followed by a tenant's name, without quotes")?;
+        let word_count = prefixes.len() + source_prefixes.len() + usize::from(tenant.is_some());
+        // Tenants that shared their names could tell which of them exist.
+        if let Some(tenant) = tenant.as_ref().filter(|_| prefixes.is_empty()) {
+            let prefix = format!("{tenant}.").parse::<DiskName>().ok();
+            prefixes.push(prefix.context("the tenant's name is too long to start a disk name: add prefix=")?.into());
+        }
         Ok(match (&words[..], &prefixes[..]) {
             (["host"], _) => Self::Host,
             (["admin"], _) => Self::Admin,
             (["read-only"], _) => Self::ReadOnly,
             (["metrics"], _) => Self::Metrics,
             (["backup"], _) => Self::Backup,
-            (_, [prefix]) if words.len() == 1 + source_prefixes.len() => {
-                Self::Disks { prefix: prefix.clone(), source_prefixes }
+            (_, [prefix]) if words.len() == word_count => {
+                Self::Disks { prefix: prefix.clone(), source_prefixes, tenant }
             }
             _ => bail!("expected one scope: {SCOPE_SYNTAX}"),
         })

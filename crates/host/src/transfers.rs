@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use wakedisk_api::ErrorKind;
-use wakedisk_engine::Import;
+use wakedisk_engine::{Import, check_tenant};
 use wakedisk_store::Environment;
 
 use crate::error::{HostError, HostResult};
@@ -105,7 +105,10 @@ impl Transfers {
             HostError::new(ErrorKind::NotFound, format!("import {id:?} has ended, or was begun on another host"))
         })?;
         // The caller knows only the id, so the error must not name the disk.
-        principal.check_disk_name(import.get_disk_name()).map_err(|_| principal.refuse_request("this import"))?;
+        let name = import.get_disk_name();
+        if principal.check_disk_name(name).is_err() || check_tenant(name, import.get_tenant_name()).is_err() {
+            return Err(principal.refuse_request("this import"));
+        }
         Ok(ImportGuard { import: import.clone(), used_at: used_at.clone() })
     }
 

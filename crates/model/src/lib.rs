@@ -21,6 +21,7 @@ pub mod missing_key;
 pub mod packs;
 pub mod quiescence;
 pub mod quorum;
+pub mod quota;
 pub mod restore;
 pub mod resumption;
 pub mod takeover;

@@ -422,3 +422,16 @@ fn maps_each_rule_of_resumption_to_an_engine_test() {
             "rules::resumption::bulk_writes_survive_in_a_small_journal_while_gc_moves_and_deletes_their_packs",
     }
 }
+
+#[test]
+fn maps_each_rule_of_quota_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        quota;
+        GrantBeforeSwap: "rules::quotas::creation_in_flight_keeps_its_share",
+        SettleAfterSwap: "rules::quotas::abandoned_creation_keeps_its_share_while_its_swap_can_land",
+        SettleExpiredGrant: "rules::quotas::grant_of_a_crashed_host_counts_as_used_until_a_count",
+        AddSettledSinceCount: "rules::quotas::count_includes_a_disk_that_was_settled_after_its_listing",
+        CreditOnlySameCount: "rules::quotas::deletion_that_a_count_has_seen_is_not_credited_again",
+        CreditOnlyOnce: "rules::quotas::credit_whose_response_is_lost_is_not_repeated",
+    }
+}

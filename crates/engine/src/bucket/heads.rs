@@ -29,7 +29,7 @@ use crate::util::request_scope::check_request_scope;
 use crate::util::reread::read_until_confirmed;
 
 /// A proxy may have sent a refused PUT twice. That matters only if other hosts had the time to see and undo its effect.
-const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
+pub(crate) const MAX_PROMPT_REFUSAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_ANCESTOR_KEY_COUNT: u64 = 1024;
 const MAX_RECENT_HEAD_COUNT: u64 = 1024;
 const MAX_MARKED_KEY_COUNT: u64 = 16_384;

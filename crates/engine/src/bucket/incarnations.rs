@@ -16,6 +16,7 @@ use super::{FormatStage, HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
+use crate::util::tenant_scope::check_head_tenant;
 
 /// For a read that has three round trips of time.
 const UNHURRIED_COPY_COUNT: usize = 2;
@@ -46,6 +47,16 @@ async fn join_if<T, U>(
     (output, optional.take_output())
 }
 
+/// Fails if `newest` holds its name for another tenant than that of the request.
+fn check_owner(newest: Option<StoredHead>) -> Result<Option<StoredHead>> {
+    match &newest {
+        Some(StoredHead { key, head, .. }) if !head.state.is_name_free() => {
+            check_head_tenant(key, head).map(|()| newest)
+        }
+        _ => Ok(newest),
+    }
+}
+
 impl HeadStore {
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
         let stored = self.read_newest_head(requester, name).await?;
@@ -55,7 +66,7 @@ impl HeadStore {
     /// Reads the newest incarnation of `name`, which may be deleted. All older ones are.
     /// Fails once the request's scope has ended, because the head may be newer than the request.
     pub async fn read_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
-        run_until_request_end(self.read_newest_incarnation(requester, name)).await?
+        check_owner(run_until_request_end(self.read_newest_incarnation(requester, name)).await??)
     }
 
     async fn read_newest_incarnation(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
@@ -77,7 +88,7 @@ impl HeadStore {
     pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let first_key = build_key(name, 0);
         let find_first_key = async { self.has_head(requester, &first_key).await.then(|| first_key.clone()) };
-        self.find_newest_head(requester, name, find_first_key).boxed().await
+        check_owner(self.find_newest_head(requester, name, find_first_key).boxed().await?)
     }
 
     /// `find_known_key` yields a key of `name` that has a head, and is awaited only if the listing shows none.

@@ -51,7 +51,9 @@ impl HeadStore {
     ) -> Result<StoredHead> {
         // Rule `IndexBeforeCommit`: the link makes the reservation the disk's head.
         self.index_writer.ensure_live_entries(requester, reservation).await;
-        let redirect = soft_deletion::create_redirect(source.head.id, reservation.key.clone());
+        let mut redirect = soft_deletion::create_redirect(source.head.id, reservation.key.clone());
+        // GC then finds its entry in the tenant's index.
+        protocol::head::set_tenant(&mut redirect, source.head.tenant.clone());
         let link = self.swap_head(requester, source, redirect);
         match futures::join!(link, self.write_incarnation_markers(requester, reservation)).0? {
             HeadWrite::Written(_) => self.commit_undelete(requester, reservation).await,

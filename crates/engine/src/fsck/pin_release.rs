@@ -34,7 +34,10 @@ impl Fsck {
                 .try_delete_keys(REQUESTER, GcPriority::Awake, group)
                 .await
                 .map_err(DeleteError::into_engine_error)?;
-            self.index.remove_entries(REQUESTER, &occupant, false).await.map_err(DeleteError::into_engine_error)?;
+            self.index
+                .remove_entries(REQUESTER, &occupant, None, false)
+                .await
+                .map_err(DeleteError::into_engine_error)?;
         }
         Ok(())
     }

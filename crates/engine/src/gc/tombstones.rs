@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskState, Head, Parent};
+use wakedisk_format::{DiskState, Head, Parent, TenantName};
 
 use super::pins::NeededPin;
 use super::{DiskOutcome, GcContext};
@@ -61,11 +61,15 @@ impl GcContext<'_> {
 
     /// See [`crate::bucket::HeadIndex::remove_entries`].
     pub(super) async fn remove_index_entries(self, stored: &StoredHead, is_retired: bool) -> Result<()> {
+        self.remove_entries(stored, stored.head.get_tenant_name(), is_retired).await
+    }
+
+    async fn remove_entries(self, stored: &StoredHead, tenant: Option<&TenantName>, is_retired: bool) -> Result<()> {
         if self.is_dry_run {
             return Ok(());
         }
         self.charge_operations(2).await;
-        let result = self.collector.index.remove_entries(self.get_requester(), stored, is_retired).await;
+        let result = self.collector.index.remove_entries(self.get_requester(), stored, tenant, is_retired).await;
         result.map_err(DeleteError::into_engine_error)
     }
 
@@ -92,7 +96,7 @@ impl GcContext<'_> {
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
         }
-        self.remove_index_entries(&stored, false).await
+        self.remove_entries(&stored, head.get_tenant_name(), false).await
     }
 
     /// Returns whether the deletion of the pins of `head` may have released a snapshot of `parent`. That precedes this read,

@@ -22,6 +22,7 @@ use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::util::precondition::DiskVersion;
+use crate::util::tenant_scope::check_head_tenant;
 
 const REQUESTER: Requester = Requester { class: Class::Scan, owner: 0 };
 const CONCURRENT_PAGE_COUNT: usize = 128;
@@ -215,7 +216,7 @@ impl Catalog {
     /// Returns `None` unless the head at `key` is that of a retained disk.
     async fn describe_deleted_disk(&self, key: &DiskKey) -> Result<Option<DeletedDiskInfo>> {
         let stored = self.heads.read_existing_head(REQUESTER, key).await?;
-        if stored.head.state != DiskState::SoftDeleted {
+        if stored.head.state != DiskState::SoftDeleted || check_head_tenant(key, &stored.head).is_err() {
             return Ok(None);
         }
         let StoredHead { key: current_key, head, .. } = self.heads.follow_destinations(REQUESTER, stored).await?;

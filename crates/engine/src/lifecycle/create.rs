@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MAX_DISK_SIZE, TenantName};
+use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MAX_DISK_SIZE, QuotaAmount, TenantName};
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
@@ -20,6 +20,7 @@ use crate::gc::Collector;
 use crate::protocol;
 use crate::protocol::head::Attachment;
 use crate::tenants::KeyProvider;
+use crate::quota::Admission;
 use crate::util::name_locks::NameLocks;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -250,7 +251,18 @@ impl DiskManager {
     pub async fn create_disk_with(&self, name: &DiskName, specification: DiskSpecification) -> Result<Creation> {
         check_disk_size(specification.size)?;
         check_labels(&specification.labels)?;
-        let (stored, is_new) = self.creator.create_live_head(name, &specification).await?;
+        let (admission, amount) = (Admission::new(&self.quotas, name), QuotaAmount::from_disk(specification.size));
+        let result = match admission.reserve_amount(specification.tenant.as_ref(), amount).await {
+            Ok(()) => self.creator.create_live_head(name, &specification).await,
+            // A repeated request needs no quota.
+            Err(error @ EngineError::QuotaExceeded(_)) => {
+                let stored = self.heads.read_newest_head(Class::Control.into(), name).await?;
+                stored.filter(|stored| stored.head.state == DiskState::Live).map(|stored| (stored, false)).ok_or(error)
+            }
+            Err(error) => Err(error),
+        };
+        admission.finish(result.as_ref().map(|(_, is_new)| *is_new));
+        let (stored, is_new) = result?;
         if is_new {
             return Ok(Creation { disk: DiskInfo::from(&stored), already_existed: false });
         } else if stored.head.get_tenant_name() != specification.tenant.as_ref() {

@@ -15,6 +15,7 @@ use crate::disk::{DiskInfo, HeadEdit};
 use crate::error::{EngineError, HolderInfo, Result};
 use crate::protocol;
 use crate::protocol::soft_deletion::is_replacement_tombstone;
+use crate::quota::{Admission, Release};
 use crate::takeover::DamagePolicy;
 use crate::util::precondition::check_disk_version;
 
@@ -38,6 +39,8 @@ impl DiskManager {
     pub async fn resize_disk(&self, name: &DiskName, size: u64) -> Result<DiskInfo> {
         check_disk_size(size)?;
         let (disk_name, replacement) = (name.clone(), self.generate_attachment());
+        let admission = Admission::new(&self.quotas, name);
+        let checked_admission = admission.clone();
         let resize = move |head: &mut Head, is_awake: bool| {
             if size < head.size {
                 let message = format!("cannot shrink disk {disk_name} from {} to {size} bytes", head.size);
@@ -45,6 +48,7 @@ impl DiskManager {
             }
             if size > head.size {
                 check_not_suspended(&disk_name, head, "resize")?;
+                checked_admission.check_growth(head, size)?;
             }
             match is_awake {
                 true => protocol::head::grow_disk(head, size),
@@ -52,7 +56,8 @@ impl DiskManager {
             }
             Ok(())
         };
-        let stored =
+        let stored = admission.run_edit(|| {
+            let resize = resize.clone();
             self.try_run_exclusively(name, async move |manager, name| match manager.get_unpurged_disk(&name).await {
                 Some(disk) => disk.edit_head(SnapshotQuery::NONE, move |head| resize(head, true)).await,
                 None => {
@@ -61,7 +66,8 @@ impl DiskManager {
                         .edit_released_head(&name, options, &SnapshotQuery::NONE, move |head| resize(head, false))
                         .await
                 }
-            });
+            })
+        });
         Ok(DiskInfo::from(&stored.await?))
     }
 
@@ -206,6 +212,7 @@ impl DiskManager {
                     protocol::head::clear_recovered_holder(&mut head);
                     let is_deletion = head.state != DiskState::Live;
                     let is_sleep = is_end_of_attachment(&loaded.head, &head);
+                    let release = Release::prepare(&self.quotas, &loaded, &head);
                     let write = self.heads.swap_head(requester, &loaded, head).await?;
                     if let Some(holder) =
                         loaded.head.holder.as_ref().filter(|_| options.damage_policy == DamagePolicy::Ignore)
@@ -213,7 +220,10 @@ impl DiskManager {
                         self.recoverer.start_clean_up(holder.log_id);
                     }
                     let current = match write {
-                        HeadWrite::Written(written) => return Ok(written),
+                        HeadWrite::Written(written) => {
+                            release.apply();
+                            return Ok(written);
+                        }
                         HeadWrite::Conflict(current) => current,
                     };
                     let may_have_landed = current.may_follow_own_swap;

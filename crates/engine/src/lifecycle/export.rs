@@ -15,6 +15,7 @@ use super::snapshots::get_snapshot;
 use crate::bucket::{ExportId, PinStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::manifest::Manifest;
+use crate::util::tenant_scope::check_head_tenant;
 
 /// The ranges of an export are aligned to this, which bounds their number.
 const REGION_SIZE: u64 = REGION_CHUNK_COUNT as u64 * CHUNK_SIZE;
@@ -122,7 +123,8 @@ impl DiskManager {
     async fn read_exported_head(&self, id: &ExportId) -> Result<StoredHead> {
         let requester = Class::Control.into();
         let stored = self.heads.read_head(requester, &id.key).await?.filter(|stored| stored.head.id == id.pin.disk_id);
-        self.heads.follow_destinations(requester, stored.ok_or_else(|| refuse_ended_export(id))?).await
+        let stored = self.heads.follow_destinations(requester, stored.ok_or_else(|| refuse_ended_export(id))?).await?;
+        check_head_tenant(&id.key, &stored.head).map(|()| stored)
     }
 
     /// Also returns the tenant of its disk.

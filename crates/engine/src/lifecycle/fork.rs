@@ -9,10 +9,10 @@ mod inherited_snapshots;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use wakedisk_block::SECTOR_SIZE;
+use wakedisk_block::{BlockDevice, SECTOR_SIZE};
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, ManifestRef, Parent, Pin, PinId, Snapshot, SnapshotName,
-    TenantName,
+    DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, ManifestRef, Parent, Pin, PinId, QuotaAmount, Snapshot,
+    SnapshotName, TenantName,
 };
 use wakedisk_store::Class;
 
@@ -29,6 +29,7 @@ use crate::error::{EngineError, Result};
 use crate::prefetch::{WakePrefetch, preload_index};
 use crate::protocol;
 use crate::tenants::DiskKeys;
+use crate::quota::Admission;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 #[derive(Debug, Clone)]
@@ -71,13 +72,13 @@ impl DiskManager {
 
     /// Creates a fork, or returns the disk unchanged if the same request has created it.
     pub async fn fork_disk(&self, specification: ForkSpecification) -> Result<Creation> {
-        Ok(ForkCreation { manager: self.to_arc(), specification, is_woken: false }.run().await?.0)
+        Ok(ForkCreation::new(self.to_arc(), specification, false).run().await?.0)
     }
 
     /// Like [`Self::fork_disk`], but the swap that commits a new fork also opens it on this host. Returns no open disk if
     /// the fork existed, or if another request has changed it before the store's response.
     pub async fn fork_and_wake_disk(&self, specification: ForkSpecification) -> Result<(Creation, Option<Arc<Disk>>)> {
-        ForkCreation { manager: self.to_arc(), specification, is_woken: true }.run().await
+        ForkCreation::new(self.to_arc(), specification, true).run().await
     }
 
     /// Rule `ConfirmAfterPin`: returns the snapshot of `pin` if the disk at `key` still has it. The pin does not protect a
@@ -105,6 +106,7 @@ struct ForkCreation {
     manager: Arc<DiskManager>,
     specification: ForkSpecification,
     is_woken: bool,
+    admission: Arc<Admission>,
 }
 
 struct Source {
@@ -123,6 +125,10 @@ struct Fork {
 }
 
 impl ForkCreation {
+    fn new(manager: Arc<DiskManager>, specification: ForkSpecification, is_woken: bool) -> Self {
+        Self { admission: Admission::new(&manager.quotas, &specification.name), manager, specification, is_woken }
+    }
+
     async fn run(self) -> Result<(Creation, Option<Arc<Disk>>)> {
         check_labels(&self.specification.labels)?;
         self.manager.heads.hedges.add_start_credit();
@@ -132,7 +138,9 @@ impl ForkCreation {
         let create = async move {
             // Most forks are woken at once, on the host that has created them.
             let _entry = self.manager.prepare_wake(&self.specification.name, false);
-            match self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await {
+            let result = self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await;
+            self.admission.finish(result.as_ref().map(|fork| !fork.already_existed));
+            match result {
                 Err(error) => self.find_earlier_fork(error).await,
                 result => result,
             }
@@ -159,6 +167,8 @@ impl ForkCreation {
         }
         self.manager.heads.index_writer.prepare_labels(Class::Control.into(), &mut stored, &self.specification.labels);
         let Source { parent, tenant, manifest } = source;
+        let tenant_name = tenant.as_ref().map(|tenant| &tenant.name);
+        self.manager.heads.index_writer.start_tenant_entry(Class::Control.into(), &mut stored, tenant_name);
         let keys = match self.manager.packs.keys.load_tenant_keys(stored.head.id, tenant.as_ref()).await {
             Ok(keys) => keys,
             Err(error) => return creator.cancel_creation(stored).await.and(Err(error)),
@@ -172,6 +182,10 @@ impl ForkCreation {
             let (head, is_newest, ()) =
                 futures::join!(self.pin_snapshot(&stored, parent.clone(), pin), is_newest, write_markers);
             let head = head?.filter(|_| is_newest);
+            if let Some(head) = &head {
+                // The parent may have grown since it was read.
+                self.admission.reserve_amount(tenant_name, QuotaAmount::from_disk(head.size)).await?;
+            }
             check_request_scope(&*self.manager.environment).map(|()| head)
         };
         match run_until_request_end(prepare_commit.boxed()).await.flatten() {
@@ -209,11 +223,16 @@ impl ForkCreation {
         let read_parent = async {
             let StoredHead { key, head, .. } =
                 self.manager.read_snapshot_source(parent_name, Some(snapshot_name)).await?;
-            let Snapshot { id: snapshot_id, manifest, .. } = get_snapshot(parent_name, &head, snapshot_name)?.clone();
+            let Snapshot { id: snapshot_id, manifest, size, .. } =
+                get_snapshot(parent_name, &head, snapshot_name)?.clone();
             preload_index(&self.manager.prefetcher, &manifest);
-            let tenant = self.resolve_tenant(head.tenant.as_ref()).await?;
+            let tenant = self.admit_fork(head.tenant.as_ref(), size).await?;
             Ok(Source { parent: Parent { key, disk_id: head.id, snapshot_id }, tenant, manifest: Some(manifest) })
         };
+        // A request that a quota refuses leaves no tombstone.
+        if self.manager.quotas.has_limit(name, self.specification.tenant.as_ref()) {
+            return Ok((read_parent.await?, reserve_name.await?));
+        }
         match futures::join!(read_parent, reserve_name) {
             (Err(error), Ok(Some(reservation))) => {
                 self.manager.creator.cancel_creation(reservation.stored).await.and(Err(error))
@@ -222,28 +241,32 @@ impl ForkCreation {
         }
     }
 
-    async fn resolve_tenant(&self, parent: Option<&DiskTenant>) -> Result<Option<DiskTenant>> {
-        run_until_request_end(self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), Some(parent)))
-            .await?
+    /// Reserves the quota for a fork of `size` bytes whose parent has the tenant `parent`, and returns the fork's tenant.
+    async fn admit_fork(&self, parent: Option<&DiskTenant>, size: u64) -> Result<Option<DiskTenant>> {
+        let tenant = self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), Some(parent));
+        let tenant = run_until_request_end(tenant).await??;
+        let reserve =
+            self.admission.reserve_amount(tenant.as_ref().map(|tenant| &tenant.name), QuotaAmount::from_disk(size));
+        reserve.boxed().await.map(|()| tenant)
     }
 
     /// Returns the parent with the id of a snapshot that it does not have yet.
     async fn resolve_current_source(&self) -> Result<Source> {
         let (manager, parent_name) = (&self.manager, &self.specification.parent_name);
-        let identify_disk = |disk: Arc<Disk>| (disk.key().clone(), disk.id(), disk.tenant().cloned());
+        let identify_disk = |disk: Arc<Disk>| (disk.key().clone(), disk.id(), disk.tenant().cloned(), disk.size());
         let read_parent = async move |manager: Arc<DiskManager>, name| match manager.get_open_disk(&name) {
             Some(disk) => Ok(identify_disk(disk)),
             None => {
                 let StoredHead { key, head, .. } = manager.ensure_released(&name, RequireWrites.into()).await?;
-                Ok((key, head.id, head.tenant))
+                Ok((key, head.id, head.tenant, head.size))
             }
         };
-        let (key, disk_id, parent_tenant) = match manager.get_open_disk(parent_name) {
+        let (key, disk_id, parent_tenant, size) = match manager.get_open_disk(parent_name) {
             Some(disk) => identify_disk(disk),
             None => manager.try_run_exclusively(parent_name, read_parent).await?,
         };
         let parent = Parent { key, disk_id, snapshot_id: manager.environment.generate_id() };
-        Ok(Source { parent, tenant: self.resolve_tenant(parent_tenant.as_ref()).await?, manifest: None })
+        Ok(Source { parent, tenant: self.admit_fork(parent_tenant.as_ref(), size).await?, manifest: None })
     }
 
     /// Creates `pin`, and returns the live version of `reservation`, or `None` if the attempt must be repeated.
@@ -367,7 +390,7 @@ impl ForkCreation {
         let ForkSpecification { name, parent_name, snapshot_name, .. } = &self.specification;
         let (heads, requester) = (&self.manager.heads, Class::Control.into());
         let parent_id = match error {
-            EngineError::NotFound(_) => None,
+            EngineError::NotFound(_) | EngineError::QuotaExceeded(_) => None,
             EngineError::UnflushedWrites { .. } => Some(heads.read_live_head(requester, parent_name).await?.head.id),
             _ => return Err(error),
         };

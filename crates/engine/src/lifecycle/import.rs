@@ -10,6 +10,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
     BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
+QuotaAmount,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -22,6 +23,7 @@ use crate::packs::index::{PackSink, update_manifest};
 use crate::packs::layer::Layer;
 use crate::packs::writer::PackWriter;
 use crate::protocol;
+use crate::quota::Admission;
 
 /// Bounds the fragments in memory, whatever the image's size.
 const MAX_UNFOLDED_FRAGMENT_COUNT: usize = 1 << 17;
@@ -61,8 +63,11 @@ impl DiskManager {
         check_disk_size(size)?;
         let tenant = self.creator.resolve_tenant(tenant, None).await?;
         let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant.clone());
-        let id = head.id;
-        let stored = self.creator.claim_name(name, head).await?;
+        let (id, admission) = (head.id, Admission::new(&self.quotas, name));
+        admission.reserve_amount(head.get_tenant_name(), QuotaAmount::from_disk(size)).await?;
+        let result = self.creator.claim_name(name, head).await;
+        admission.finish(result.as_ref().map(|stored| stored.head.id == id));
+        let stored = result?;
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }

@@ -45,7 +45,7 @@ pub use self::labels::check_labels;
 pub use self::lost_log::{FlushLoss, TakeoverState};
 pub(crate) use self::resumption::resume_disk;
 pub use self::snapshots::SnapshotInfo;
-pub use self::usage::{ContentUsage, DiskUsage};
+pub use self::usage::{ContentUsage, DiskUsage, UsageCursor, UsagePage, UsageScan};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, FormatGate, HeadIndex, HeadStore, HolderEntryGuard};
 use crate::config::EngineConfig;
@@ -55,11 +55,13 @@ use crate::gc::Collector;
 use crate::log::OwnLogs;
 use crate::packs::PackStore;
 use crate::prefetch::Prefetcher;
+use crate::quota::Quotas;
 use crate::takeover::Recoverer;
 use crate::util::name_locks::NameLocks;
 use crate::util::request_scope::{RequestScope, run_until_request_end};
 use crate::util::reread::read_until_confirmed;
 use crate::util::supervisor::Supervisor;
+use crate::util::tenant_scope::check_tenant;
 
 /// The most bytes in one import write or export read.
 pub const MAX_TRANSFER_SIZE: u64 = 32 << 20;
@@ -85,6 +87,7 @@ pub struct DiskManager {
     pub(crate) creator: HeadCreator,
     pub(crate) this: Weak<Self>,
     pub catalog: Catalog,
+    pub quotas: Arc<Quotas>,
     pub(crate) name_locks: NameLocks,
 }
 
@@ -93,8 +96,9 @@ impl DiskManager {
         self.disks.get_all()
     }
 
+    /// Omits a disk of another tenant than that of the request. A read of its head then refuses the request.
     pub fn get_open_disk(&self, name: &DiskName) -> Option<Arc<Disk>> {
-        self.disks.get(name)
+        self.disks.get(name).filter(|disk| check_tenant(name, disk.tenant().map(|tenant| &tenant.name)).is_ok())
     }
 
     /// Needs no store request for a disk that is awake here.

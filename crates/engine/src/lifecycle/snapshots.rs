@@ -13,6 +13,7 @@ use crate::bucket::{ContentVersion, SnapshotQuery, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
+use crate::quota::Admission;
 use crate::util::precondition::check_snapshot_version;
 use crate::util::request_scope::RequestScope;
 
@@ -212,6 +213,8 @@ impl DiskManager {
     pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
         let (query, replacement) = (SnapshotQuery::from_name(name), self.generate_attachment());
         let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), Arc::new(OnceLock::new()));
+        let admission = Admission::new(&self.quotas, disk_name);
+        let checked_admission = admission.clone();
         let restore = move |head: &mut Head| {
             if head.restore_nonce == replacement.wake_nonce {
                 return Ok(());
@@ -219,11 +222,13 @@ impl DiskManager {
             if *previous_nonce.get_or_init(|| head.restore_nonce) != head.restore_nonce {
                 return Err(EngineError::Conflict(format!("disk {disk} was restored by another request meanwhile")));
             }
-            protocol::head::restore_snapshot(head, get_snapshot(&disk, head, &name)?.id, replacement);
+            let Snapshot { id, size, .. } = *get_snapshot(&disk, head, &name)?;
+            checked_admission.check_growth(head, size)?;
+            protocol::head::restore_snapshot(head, id, replacement);
             Ok(())
         };
         let edit = |query| self.replace_content(disk_name, false, query, restore.clone());
-        let stored = retry_without_pages(query, edit).await?;
+        let stored = admission.run_edit(|| retry_without_pages(query.clone(), edit)).await?;
         Ok(DiskInfo::from(&stored))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, QuotaAmount};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -15,8 +15,10 @@ use crate::bucket::{ClaimOutcome, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::protocol::soft_deletion::{self, LinkState};
+use crate::quota::Admission;
 use crate::util::precondition::check_disk_version;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
+use crate::util::tenant_scope::check_head_tenant;
 
 /// The incarnations of a name that are read at once, newest first.
 const INCARNATIONS_PER_BATCH: usize = 16;
@@ -92,6 +94,7 @@ impl DiskManager {
     }
 
     async fn purge_head(&self, mut stored: StoredHead) -> Result<()> {
+        check_head_tenant(&stored.key, &stored.head)?;
         let (requester, disk_id) = (Class::Control.into(), stored.head.id);
         // Another disk may have taken the key of a lost head.
         while stored.head.state == DiskState::SoftDeleted && stored.head.id == disk_id {
@@ -126,9 +129,14 @@ impl DiskManager {
     /// Makes the soft-deleted disk `name` live as `new_name`: the one with `id`, or else the last one. Returns the
     /// disk `new_name` if it is the result of the same request.
     pub async fn undelete_disk(&self, name: &DiskName, id: Option<DiskId>, new_name: &DiskName) -> Result<Creation> {
-        let undelete = Undelete { manager: self.to_arc(), name: name.clone(), id, new_name: new_name.clone() };
+        let (manager, admission) = (self.to_arc(), Admission::new(&self.quotas, new_name));
+        let undelete = Undelete { manager, name: name.clone(), id, new_name: new_name.clone(), admission };
         let guard = run_until_request_end(self.creator.reservation_locks.lock_name(new_name)).await?;
-        let run = async move { undelete.manager.creator.repeat_attempt(|| undelete.try_undelete_disk().boxed()).await };
+        let run = async move {
+            let result = undelete.manager.creator.repeat_attempt(|| undelete.try_undelete_disk().boxed()).await;
+            undelete.admission.finish(result.as_ref().map(|(_, already_existed)| !already_existed));
+            result
+        };
         let (stored, already_existed) = self.run_with_lock(guard, run).await?;
         Ok(Creation { disk: self.catalog.describe_disk(&stored).await?, already_existed })
     }
@@ -178,6 +186,7 @@ struct Undelete {
     name: DiskName,
     id: Option<DiskId>,
     new_name: DiskName,
+    admission: Arc<Admission>,
 }
 
 /// What an attempt to move one version of a soft-deleted head has shown.
@@ -213,6 +222,12 @@ impl Undelete {
             Some(found) => found,
             None => manager.find_deleted_disk(&self.name, self.id, Some(&self.new_name)).await?,
         };
+        check_head_tenant(&found.key, &found.head)?;
+        if found.head.state == DiskState::SoftDeleted {
+            self.admission
+                .reserve_amount(found.head.get_tenant_name(), QuotaAmount::from_disk(found.head.size))
+                .await?;
+        }
         let (mut current, mut is_outdated) = (found.clone(), false);
         // Another disk may have taken the key of a lost head.
         while current.head.state == DiskState::SoftDeleted && current.head.id == found.head.id {

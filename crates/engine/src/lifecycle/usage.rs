@@ -1,18 +1,21 @@
 //! The space that a disk and its snapshots take, from their usage pages and a listing of their packs.
 
 mod attribution;
+mod totals;
 
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use wakedisk_format::{DiskId, DiskName, DiskState, PackId, PackUsage, Snapshot, SnapshotName};
+use wakedisk_format::{DiskId, DiskName, DiskState, Head, PackId, PackUsage, Snapshot, SnapshotName};
 use wakedisk_store::{Class, Requester};
 
 use self::attribution::Attribution;
+pub use self::totals::{UsageCursor, UsagePage, UsageScan};
 use super::DiskManager;
 use crate::bucket::{HeadStore, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{measure_sharing, stream_usage_changes};
+use crate::util::tenant_scope::check_head_tenant;
 
 const CONCURRENT_LOAD_COUNT: usize = 256;
 
@@ -74,7 +77,7 @@ async fn read_retained_head(heads: &HeadStore, name: &DiskName, id: Option<DiskI
         };
         if stored.key == *key && stored.head.state == DiskState::SoftDeleted && id.is_none_or(|id| id == stored.head.id)
         {
-            return Ok(stored);
+            return check_head_tenant(key, &stored.head).map(|()| stored);
         }
     }
     let qualifier = id.map(|id| format!(" with id {id}")).unwrap_or_default();
@@ -84,24 +87,24 @@ async fn read_retained_head(heads: &HeadStore, name: &DiskName, id: Option<DiskI
 impl DiskManager {
     /// Reports the space of a disk and of each snapshot. It reads only usage pages, unless the disk was ever restored.
     pub async fn get_disk_usage(&self, name: &DiskName) -> Result<DiskUsage> {
-        self.measure_usage(|| self.heads.read_live_head(Class::Control.into(), name)).await
+        self.measure_usage(|| self.heads.read_live_head(Class::Control.into(), name)).await.map(|(_, usage)| usage)
     }
 
     /// Like [`Self::get_disk_usage`] for the retained disk with `name` and `id`, or else the last one with `name`.
     pub async fn get_deleted_disk_usage(&self, name: &DiskName, id: Option<DiskId>) -> Result<DiskUsage> {
-        self.measure_usage(|| read_retained_head(&self.heads, name, id)).await
+        self.measure_usage(|| read_retained_head(&self.heads, name, id)).await.map(|(_, usage)| usage)
     }
 
     async fn measure_usage<F: Future<Output = Result<StoredHead>>>(
         &self,
         read_head: impl Fn() -> F,
-    ) -> Result<DiskUsage> {
+    ) -> Result<(Head, DiskUsage)> {
         let mut stored = read_head().await?;
         loop {
             let loaded = self.heads.load_snapshots(Class::Control.into(), stored.clone(), &SnapshotQuery::All).await?;
             let error = match loaded.head.state == stored.head.state {
                 true => match self.compute_usage(&loaded).await {
-                    Ok(usage) => return Ok(usage),
+                    Ok(usage) => return Ok((loaded.head, usage)),
                     Err(error) => error,
                 },
                 false => EngineError::from_missing_disk(&stored.key.name),

@@ -20,6 +20,7 @@ use crate::protocol::head::Attachment;
 use crate::tenants::DiskKeys;
 use crate::util::precondition::check_attachment_version;
 use crate::util::request_scope::check_request_scope;
+use crate::util::tenant_scope::check_head_tenant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
@@ -218,6 +219,7 @@ impl Wake<'_> {
         let _entry = manager.prepare_wake(name, true);
         // Only the success of its swap shows that this version is current, so an error waits for a read of the head.
         if let Some(stored) = manager.heads.take_released_head(name)
+            && check_head_tenant(&stored.key, &stored.head).is_ok()
             && self.progress.check_version(&stored, self.expected_version).is_ok()
             && check_request_scope(&*manager.environment).is_ok()
             && let Ok(Some(disk)) = self.try_open_head(&stored, false).await

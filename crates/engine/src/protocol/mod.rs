@@ -8,6 +8,7 @@ pub(crate) mod descriptor;
 pub(crate) mod head;
 mod head_check;
 mod lease;
+pub(crate) mod quota;
 pub(crate) mod snapshot_pages;
 pub(crate) mod soft_deletion;
 

@@ -10,5 +10,6 @@ pub mod rate_meter;
 pub mod request_scope;
 pub mod reread;
 pub mod supervisor;
+pub mod tenant_scope;
 pub mod token_bucket;
 mod version;

@@ -5,9 +5,11 @@
 //! operation no longer resolves a name to a head. A swap that it has already sent can still land, but only on the
 //! version that it read in time. See `journal/late-requests.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
+use wakedisk_format::TenantName;
 use wakedisk_store::Environment;
 
 use super::version::Precondition;
@@ -24,6 +26,15 @@ pub struct RequestScope {
     /// A boot time. Unlike a timer, it also holds in a process that has just been resumed.
     deadline: Option<Duration>,
     pub(super) precondition: Option<Precondition>,
+    tenant: Option<Arc<TenantScope>>,
+}
+
+/// Of the disks whose names start with `name_prefix`, a request may use only those of `tenant`. The caller decides about
+/// other names, such as that of a shared base.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TenantScope {
+    pub tenant: TenantName,
+    pub name_prefix: String,
 }
 
 impl RequestScope {
@@ -31,12 +42,21 @@ impl RequestScope {
     pub async fn run_request<T>(deadline: Option<Duration>, request: impl Future<Output = T>) -> T {
         let ended = CancellationToken::new();
         let _guard = ended.clone().drop_guard();
-        CURRENT_SCOPE.scope(Self { ended, deadline, precondition: None }, request).await
+        CURRENT_SCOPE.scope(Self { ended, deadline, ..Self::default() }, request).await
     }
 
     /// Runs `request` in the current scope, and lets it affect only what `precondition` names.
     pub async fn run_with_precondition<T>(precondition: Option<Precondition>, request: impl Future<Output = T>) -> T {
         CURRENT_SCOPE.scope(Self { precondition, ..Self::get_current() }, request).await
+    }
+
+    /// Runs `request` in the current scope, restricted to `tenant`.
+    pub fn run_for_tenant<F: Future>(tenant: Option<Arc<TenantScope>>, request: F) -> impl Future<Output = F::Output> {
+        CURRENT_SCOPE.scope(Self { tenant, ..Self::get_current() }, request)
+    }
+
+    pub(super) fn get_current_tenant() -> Option<Arc<TenantScope>> {
+        CURRENT_SCOPE.try_with(|scope| scope.tenant.clone()).ok()?
     }
 
     /// Makes `task` keep the current scope when it is spawned.

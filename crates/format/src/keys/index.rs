@@ -1,6 +1,6 @@
 //! The keys of the indexes' entries. A LIST response has no checksum, so each key ends with one of its own.
 
-use crate::{DiskKey, DiskName, LogId};
+use crate::{DiskKey, DiskName, LogId, TenantName};
 
 /// Holds the entries of the disks that each host holds, has suspended or has lost in a takeover.
 pub const HOLDER_ENTRIES_PREFIX: &str = "held/";
@@ -25,14 +25,41 @@ impl IndexKind {
     }
 
     pub fn format_entry_key(self, key: &DiskKey) -> String {
-        append_checksum(format!("{}{}/{:08x}", self.get_prefix(), key.name, key.incarnation))
+        format_entry_key(self.get_prefix(), key)
     }
 
     pub fn parse_entry_key(self, key: &str) -> Option<DiskKey> {
-        let (name, suffix) = key.strip_prefix(self.get_prefix())?.split_once('/')?;
-        let incarnation = u32::from_str_radix(suffix.get(..8)?, 16).ok()?;
-        Some(DiskKey { name: name.parse().ok()?, incarnation }).filter(|parsed| self.format_entry_key(parsed) == key)
+        parse_entry_key(self.get_prefix(), key)
     }
+}
+
+/// The index of a tenant's heads that are live or soft-deleted, or are being imported.
+#[derive(Debug, Clone, Copy)]
+pub struct TenantIndex<'a>(pub &'a TenantName);
+
+impl TenantIndex<'_> {
+    /// Some stores do not list directories whose names have certain suffixes, so the suffix is fixed.
+    pub fn get_prefix(self) -> String {
+        format!("owned/{}.disks/", self.0)
+    }
+
+    pub fn format_entry_key(self, key: &DiskKey) -> String {
+        format_entry_key(&self.get_prefix(), key)
+    }
+
+    pub fn parse_entry_key(self, key: &str) -> Option<DiskKey> {
+        parse_entry_key(&self.get_prefix(), key)
+    }
+}
+
+fn format_entry_key(prefix: &str, key: &DiskKey) -> String {
+    append_checksum(format!("{prefix}{}/{:08x}", key.name, key.incarnation))
+}
+
+fn parse_entry_key(prefix: &str, key: &str) -> Option<DiskKey> {
+    let (name, suffix) = key.strip_prefix(prefix)?.split_once('/')?;
+    let incarnation = u32::from_str_radix(suffix.get(..8)?, 16).ok()?;
+    Some(DiskKey { name: name.parse().ok()?, incarnation }).filter(|parsed| format_entry_key(prefix, parsed) == key)
 }
 
 /// Says that a head of `disk_name` may name the log `log_id` of the host `host_name`.

@@ -48,6 +48,7 @@ mod head;
 mod log;
 mod pages;
 mod tenant;
+mod quota;
 
 pub use checkpoint_table::CheckpointTableMessage;
 pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage};
@@ -57,6 +58,7 @@ pub use log::{
 };
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 pub use tenant::{MasterKeyMessage, TenantMessage};
+pub use quota::QuotaLedgerMessage;
 
 /// Converts a type to and from `W`, its protobuf representation.
 pub trait Wire<W>: Sized {

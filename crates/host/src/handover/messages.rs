@@ -84,6 +84,8 @@ pub struct MovedDisk {
     pub head: wakedisk_engine::MovedHead,
     pub options: SocketOptions,
     pub limits: Limits,
+    /// `None` from release 0.4.0.
+    pub io_totals: Option<wakedisk_api::IoTotals>,
     pub socket: DetachedSocket,
     /// A memory file with what the predecessor would have cached for the disk since `Resources`.
     pub cache_entries: Option<Descriptor>,

@@ -157,7 +157,7 @@ async fn adopt_disk(
     log: ReceivingLog,
     disk: Box<MovedDisk>,
 ) -> HostResult<()> {
-    let MovedDisk { head, options, limits, socket, cache_entries } = *disk;
+    let MovedDisk { head, options, limits, io_totals, socket, cache_entries } = *disk;
     let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
     let adoption = exports.run_exclusively(&name, async move |exports, name| {
         let disk = exports.engine.adopt_disk(&name, log, head).await?;
@@ -181,7 +181,8 @@ async fn adopt_disk(
         drop(tokio::time::timeout(CACHE_INSERTION_TIMEOUT, insertion).await);
         // A server that cannot duplicate its connection disconnects the guest.
         wait_for_free_descriptors(&socket).await;
-        exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await.map(drop)
+        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await;
+        export.map(|export| export.device.add_earlier_totals(io_totals))
     });
     adoption.await
 }

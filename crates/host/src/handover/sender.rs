@@ -422,8 +422,14 @@ impl Mover {
         // The successor creates its own, for the head's new wake nonce.
         exports.remove_journal(export.disk().attachment_id()).await;
         let cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
-        let message =
-            Transfer::Disk(Box::new(MovedDisk { head: head?, options: export.options, limits, socket, cache_entries }));
+        let message = Transfer::Disk(Box::new(MovedDisk {
+            head: head?,
+            options: export.options,
+            limits,
+            io_totals: Some(export.device.get_totals()),
+            socket,
+            cache_entries,
+        }));
         let result = send_message(&mut *self.stream.lock().await, &message).await;
         tracing::debug!(disk = %export.disk().name(), ?drain_time, total_time = ?started_at.elapsed(), "handed the disk over");
         result.map(|()| true).map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot send it: {error}")))

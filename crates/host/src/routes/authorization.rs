@@ -1,7 +1,7 @@
 //! Finds the principal of each request, and refuses the routes outside its scope.
 //!
-//! A route that is not named here needs the scope `admin`, unless it is a `GET` or has a disk's `{name}` in its path.
-//! A handler that takes a disk's name from anywhere else passes it to [`Principal::check_disk_name`].
+//! A route that is not named here needs the scope `admin`, or `read-only` if it is a `GET`. Within a token's prefix, the
+//! engine checks a disk's tenant wherever it resolves a name.
 
 use std::sync::Arc;
 
@@ -61,6 +61,36 @@ fn is_backup_route(method: &Method, path: &str) -> bool {
     }
 }
 
+/// What a `prefix=` or `tenant=` token needs for a route.
+enum TenantAccess {
+    /// The `{name}` in the path has the token's prefix.
+    OwnDisk,
+    /// That, or one of its `fork-from` prefixes.
+    ForkSource,
+    /// Nothing: the route concerns no disk, or its handler passes each name to [`Principal::check_disk_name`].
+    CheckedByHandler,
+}
+
+/// Returns `None` for a route that such a token cannot use.
+fn get_tenant_access(method: &Method, path: &str) -> Option<TenantAccess> {
+    let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+    Some(match (method, path.strip_prefix("/v1/disks/{name}").unwrap_or(path)) {
+        ("GET", "" | "/snapshots" | "/usage")
+        | ("PUT", "" | "/size" | "/limits" | "/snapshots/{snapshot}")
+        | ("PATCH", "/labels")
+        | ("DELETE", "" | "/snapshots/{snapshot}")
+        | ("POST", "/wake" | "/sleep" | "/delete" | "/purge" | "/undelete" | "/accept-checkpoint")
+        | ("POST", "/forks" | "/snapshots" | "/snapshots/{snapshot}/restore") => TenantAccess::OwnDisk,
+        ("POST", "/snapshots/{snapshot}/forks") => TenantAccess::ForkSource,
+        ("GET", "/v1/host" | "/v1/hosts" | "/v1/openapi.json" | "/v1/disks" | "/v1/deleted-disks" | "/v1/usage")
+        | ("POST", "/v1/imports" | "/v1/imports/{id}/data" | "/v1/imports/{id}/finish")
+        | ("POST", "/v1/exports" | "/v1/exports/{id}/ranges" | "/v1/exports/{id}/renew")
+        | ("GET", "/v1/exports/{id}/data" | "/v1/exports/{id}/changes" | "/v1/exports/{id}/digest")
+        | ("DELETE", "/v1/imports/{id}" | "/v1/exports/{id}") => TenantAccess::CheckedByHandler,
+        _ => return None,
+    })
+}
+
 pub async fn check_scope(
     principal: Option<Extension<Principal>>,
     path: MatchedPath,
@@ -76,15 +106,15 @@ pub async fn check_scope(
         Principal::ReadOnly => method.is_safe() && !path.starts_with("/v1/exports"),
         Principal::Backup => is_backup_route(method, path),
         Principal::Metrics => path == "/metrics",
-        Principal::Disks { source_prefixes, .. } if path.starts_with("/v1/disks/{name}") => {
-            let NamePath(name) = name?;
-            let is_source = path == "/v1/disks/{name}/snapshots/{snapshot}/forks"
-                && source_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix));
-            is_source || principal.check_disk_name(&name).map(|()| true)?
-        }
-        Principal::Disks { .. } => match path {
-            "/v1/host" | "/v1/hosts" | "/v1/openapi.json" | "/v1/disks" | "/v1/deleted-disks" => method.is_safe(),
-            _ => path.starts_with("/v1/imports") || path.starts_with("/v1/exports"),
+        Principal::Disks { source_prefixes, .. } => match get_tenant_access(method, path) {
+            None => false,
+            Some(TenantAccess::CheckedByHandler) => true,
+            Some(access) => {
+                let NamePath(name) = name?;
+                let is_source = matches!(access, TenantAccess::ForkSource)
+                    && source_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix));
+                is_source || principal.check_disk_name(&name).map(|()| true)?
+            }
         },
     };
     if is_allowed { Ok(next.run(request).await) } else { Err(principal.refuse_request(&format!("{method} {path}"))) }

@@ -34,7 +34,7 @@ pub(super) fn parse_disk_id(text: String) -> HostResult<DiskId> {
         .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
 }
 
-fn parse_cursor(text: String) -> HostResult<DiskKey> {
+pub(super) fn parse_cursor(text: String) -> HostResult<DiskKey> {
     let parse_key = |(name, incarnation): (&str, &str)| {
         Some(DiskKey { name: name.parse().ok()?, incarnation: incarnation.parse().ok()? })
     };

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{
     ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate, LastHolder,
@@ -19,8 +19,9 @@ use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name, parse_tenant};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::export::{Phase, merge_limits};
-use crate::restrictions::cap_limits;
+use crate::export::Phase;
+use crate::limiter::{cap_limits, merge_limits};
+use crate::tokens::Principal;
 
 /// How long a status waits for the confirmation that this host still holds the disk.
 const OWNERSHIP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,6 +82,7 @@ pub fn describe_disk(info: DiskInfo) -> Disk {
         parent: info.details.parent.map(describe_parent),
         last_holder: info.details.last_holder.map(describe_last_holder),
         may_lack_writes: info.details.interrupted_holder.is_some() && !info.details.is_quiesced,
+        attachment_io: None,
     }
 }
 
@@ -111,10 +113,11 @@ fn describe_missing_export(info: &DiskInfo) -> HostError {
 async fn create_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<CreateRequest>,
 ) -> HostResult<Json<Creation>> {
     let name = parse_new_name(name.as_str())?;
-    let tenant = parse_tenant(request.tenant.as_deref())?;
+    let tenant = principal.resolve_tenant(parse_tenant(request.tenant.as_deref())?)?;
     let creation =
         daemon.engine.create_disk_with(&name, DiskSpecification { size: request.size, labels: request.labels, tenant });
     Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
@@ -198,12 +201,14 @@ async fn get_disk_status(
 async fn wake_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<WakeRequest>,
 ) -> HostResult<Json<Attachment>> {
     if wakedisk_backup::is_replica_name(name.as_str()) {
         let message = format!("disk {name} holds restore points, and only backups write it: use `backup restore`");
         return Err(HostError::new(ErrorKind::Conflict, message));
     }
+    daemon.exports.rate_quotas.check_limits(&name, principal.resolve_tenant(None)?.as_ref(), request.limits)?;
     daemon.wake_on_selected_host(&name, &request).await.map(Json)
 }
 
@@ -236,7 +241,9 @@ async fn sleep_disk(
             }
         }
     };
-    let result = daemon.run_with_timeout(sleep).await.map(describe_disk);
+    let describe_result =
+        |info: DiskInfo| Disk { attachment_io: daemon.exports.find_final_totals(&info), ..describe_disk(info) };
+    let result = daemon.run_with_timeout(sleep).await.map(describe_result);
     origin
         .forward_to_holder(&daemon, result, async |client| client.sleep_attachment(name.as_str(), &query).await)
         .await
@@ -260,8 +267,10 @@ async fn set_limits(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
     origin: Origin,
+    Extension(principal): Extension<Principal>,
     JsonBody(limits): JsonBody<Limits>,
 ) -> HostResult<Json<Limits>> {
+    daemon.exports.rate_quotas.check_limits(&name, principal.resolve_tenant(None)?.as_ref(), limits)?;
     let ceiling = daemon.get_limit_ceiling();
     let result = apply_limits(&daemon, &name, merge_limits(cap_limits(limits, ceiling), ceiling)).await;
     origin
@@ -282,7 +291,7 @@ async fn apply_limits(daemon: &Daemon, name: &DiskName, limits: Limits) -> HostR
             }
             Some(export) if is_owned => {
                 export.set_limits(limits);
-                return Ok(limits);
+                return Ok(export.device.limiter.get_effective_limits());
             }
             _ => {}
         }

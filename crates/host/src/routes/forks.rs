@@ -14,7 +14,7 @@ use super::disks::{describe_creation, describe_disk};
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name, parse_new_name, parse_tenant};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
-use crate::restrictions::cap_limits;
+use crate::limiter::cap_limits;
 use crate::tokens::Principal;
 
 pub fn build_routes() -> Routes {
@@ -31,9 +31,9 @@ async fn create_fork(
     State(daemon): State<Arc<Daemon>>,
     PathSegments((disk, snapshot)): PathSegments<(String, String)>,
     Extension(principal): Extension<Principal>,
-    JsonBody(request): JsonBody<ForkRequest>,
+    JsonBody(mut request): JsonBody<ForkRequest>,
 ) -> HostResult<Json<Creation>> {
-    let fork = parse_request(&principal, parse_name(&disk)?, Some(parse_name(&snapshot)?), &request)?;
+    let fork = parse_request(&daemon, &principal, parse_name(&disk)?, Some(parse_name(&snapshot)?), &mut request)?;
     match fork_on_selected_host(&daemon, &fork, &request).boxed().await? {
         Some(creation) => Ok(Json(creation)),
         None => fork_and_complete_wake(&daemon, &fork, request.wake.as_ref()).await.map(Json),
@@ -51,9 +51,9 @@ async fn fork_current_content(
     NamePath(disk): NamePath,
     origin: Origin,
     Extension(principal): Extension<Principal>,
-    JsonBody(request): JsonBody<ForkRequest>,
+    JsonBody(mut request): JsonBody<ForkRequest>,
 ) -> HostResult<Json<Creation>> {
-    let fork = parse_request(&principal, disk.clone(), None, &request)?;
+    let fork = parse_request(&daemon, &principal, disk.clone(), None, &mut request)?;
     let result = fork_on_this_host(&daemon, &fork, request.wake.as_ref()).await;
     // The parent's holder only creates the fork.
     let forwarded_request = ForkRequest { wake: None, ..request.clone() };
@@ -63,14 +63,19 @@ async fn fork_current_content(
 }
 
 fn parse_request(
+    daemon: &Daemon,
     principal: &Principal,
     parent_name: DiskName,
     snapshot_name: Option<DiskName>,
-    request: &ForkRequest,
+    request: &mut ForkRequest,
 ) -> HostResult<ForkSpecification> {
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
+    let tenant = principal.resolve_tenant(parse_tenant(request.tenant.as_deref())?)?;
+    // Another host sees only this host's token.
+    request.tenant = tenant.as_ref().map(ToString::to_string);
     if let Some(wake) = &request.wake {
+        daemon.exports.rate_quotas.check_limits(&name, tenant.as_ref(), wake.limits)?;
         wake.if_content_version.as_deref().map(str::parse::<ContentVersion>).transpose()?;
         if wake.force {
             return Err(HostError::invalid_argument("the `wake` of a fork cannot have `force`"));
@@ -81,7 +86,7 @@ fn parse_request(
         parent_name,
         snapshot_name,
         labels: request.labels.clone(),
-        tenant: parse_tenant(request.tenant.as_deref())?,
+        tenant,
         inherited_snapshots: Vec::new(),
     })
 }

@@ -8,7 +8,7 @@ use axum::http::HeaderName;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
-use wakedisk_api::{DEADLINE_HEADER, FORWARDED_HEADER, VERSION_HEADER};
+use wakedisk_api::{DEADLINE_HEADER, FORWARDED_HEADER, TENANT_SCOPE_HEADER, VERSION_HEADER};
 
 use super::extract::{JsonBody, QueryParameters};
 use super::openapi::Document;
@@ -21,7 +21,7 @@ struct EmptyObject {}
 /// Whether the sender of the header `name` expects it to restrict the request, while this host would ignore it.
 fn is_unknown_condition(name: &HeaderName) -> bool {
     match name.as_str() {
-        DEADLINE_HEADER | FORWARDED_HEADER | VERSION_HEADER => false,
+        DEADLINE_HEADER | FORWARDED_HEADER | TENANT_SCOPE_HEADER | VERSION_HEADER => false,
         name => name.starts_with("wakedisk-") || name.starts_with("if-"),
     }
 }

@@ -42,7 +42,7 @@ fn matches_query(info: &DiskInfo, query: &ListQuery) -> bool {
 }
 
 /// Returns the start of the names that both `prefix` and the scope of `principal` select.
-fn resolve_prefix<'a>(principal: &'a Principal, prefix: Option<&'a str>) -> HostResult<&'a str> {
+pub(super) fn resolve_prefix<'a>(principal: &'a Principal, prefix: Option<&'a str>) -> HostResult<&'a str> {
     let Some(prefix) = prefix.filter(|prefix| !principal.get_name_prefix().starts_with(prefix)) else {
         return Ok(principal.get_name_prefix());
     };

@@ -76,7 +76,9 @@ static ROUTER: LazyLock<Router<Arc<Daemon>>> = LazyLock::new(|| {
         .method_not_allowed_fallback(reject_method)
 });
 
+/// Also gives `daemon` the quotas of `tokens`.
 pub fn build_router(daemon: Arc<Daemon>, tokens: Arc<AcceptedTokens>) -> Router {
+    daemon.set_quotas(tokens.get_table().get_quotas());
     ROUTER
         .clone()
         .route_layer(middleware::from_fn_with_state(daemon.clone(), attempts::run_attempts))

@@ -121,7 +121,7 @@ pub async fn require_precondition(
     next: Next,
 ) -> HostResult<Response> {
     let (destruction, kind) = get_route_policy(request.method(), path.as_str());
-    let restrictions = Restrictions::new(request.headers(), principal.as_deref());
+    let restrictions = Restrictions::new(request.headers(), principal.as_deref())?;
     let version = restrictions.version().filter(|_| !request.method().is_safe());
     let precondition = version.map(|version| parse_precondition(&request, version, kind)).transpose()?;
     let is_guarded = precondition.is_some()

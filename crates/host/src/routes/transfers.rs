@@ -96,7 +96,7 @@ async fn begin_import(
 ) -> HostResult<Json<ImageImport>> {
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
-    let tenant = parse_tenant(request.tenant.as_deref())?;
+    let tenant = principal.resolve_tenant(parse_tenant(request.tenant.as_deref())?)?;
     let permit = daemon.transfers.admit_import()?;
     let import =
         daemon.run_with_timeout(daemon.engine.begin_tenant_import(&name, request.size, tenant.as_ref())).await?;

@@ -74,7 +74,13 @@ pub fn convert_token_file(text: &str) -> anyhow::Result<String> {
         };
         let count = counts.entry(stem.clone()).or_default();
         *count += 1;
-        FileEntry { name: format!("{stem}-{count}"), token: token.to_owned(), scope: principal.to_string(), comment }
+        FileEntry {
+            name: format!("{stem}-{count}"),
+            token: token.to_owned(),
+            scope: principal.to_string(),
+            quota: None,
+            comment,
+        }
     };
     let converted = serde_json::to_string_pretty(&Vec::from_iter(parse_lines(&text)?.into_iter().map(build_entry)))?;
     TokenTable::parse(&converted).map(|_| converted + "\n")

@@ -1,14 +1,17 @@
 //! The token file: a JSON array, because no proper prefix of one is valid. See `journal/credential-files.md`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
-use wakedisk_api::{trim_setting, validate_token};
+use wakedisk_api::{Quota, trim_setting, validate_token};
+use wakedisk_engine::Account;
 
 use super::Principal;
+use super::quota::parse_quota;
 
-const FILE_SYNTAX: &str = r#"a JSON array of {"name": TEXT, "token": TEXT, "scope": TEXT}, with an optional "comment""#;
+const FILE_SYNTAX: &str =
+    r#"a JSON array of {"name": TEXT, "token": TEXT, "scope": TEXT}, with an optional "quota" and "comment""#;
 const MAX_NAME_LENGTH: usize = 64;
 
 /// Has no `Debug` implementation, because it holds a secret.
@@ -17,6 +20,7 @@ pub struct TokenEntry {
     pub name: String,
     pub token: String,
     pub principal: Principal,
+    pub quota: Option<Quota>,
 }
 
 /// One element of the file's array.
@@ -26,19 +30,21 @@ pub(super) struct FileEntry {
     pub name: String,
     pub token: String,
     pub scope: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quota: Option<serde_json::Value>,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub comment: String,
 }
 
 impl FileEntry {
     fn validate(self) -> anyhow::Result<TokenEntry> {
-        let Self { name, token, scope, .. } = self;
+        let Self { name, token, scope, quota, .. } = self;
         let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._-@".contains(&byte);
         let is_valid_name = (1..=MAX_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_name_byte);
         ensure!(is_valid_name, "its name must be 1 to {MAX_NAME_LENGTH} letters, digits, '.', '_', '-' and '@'");
         ensure!(name != token, "its name, which is logged, equals its token");
         validate_token(&token)?;
-        Ok(TokenEntry { name, token, principal: scope.parse()? })
+        Ok(TokenEntry { name, token, principal: scope.parse()?, quota: quota.as_ref().map(parse_quota).transpose()? })
     }
 }
 
@@ -64,6 +70,7 @@ impl TokenTable {
             name: format!("token-{number}"),
             token: token.to_owned(),
             scope: scope.to_owned(),
+            quota: None,
             comment: String::new(),
         };
         Self::from_file_entries((1..).zip(pairs).map(build_entry).collect())
@@ -72,7 +79,7 @@ impl TokenTable {
     /// Returns the table of a host without a token file.
     pub fn from_host_token(token: String) -> anyhow::Result<Self> {
         validate_token(&token)?;
-        Ok(Self(vec![TokenEntry { name: "host".to_owned(), token, principal: Principal::Host }]))
+        Ok(Self(vec![TokenEntry { name: "host".to_owned(), token, principal: Principal::Host, quota: None }]))
     }
 
     fn from_file_entries(file_entries: Vec<FileEntry>) -> anyhow::Result<Self> {
@@ -88,7 +95,13 @@ impl TokenTable {
         }
         let has_host_token = entries.iter().any(|entry| entry.principal == Principal::Host);
         ensure!(has_host_token, "no token has the scope `host`, which requests between hosts need");
+        collect_quotas(&entries)?;
+        check_tenant_prefixes(&entries)?;
         Ok(Self(entries))
+    }
+
+    pub fn get_quotas(&self) -> BTreeMap<Account, Quota> {
+        collect_quotas(&self.0).expect("a table has been validated")
     }
 
     pub fn entries(&self) -> &[TokenEntry] {
@@ -98,6 +111,42 @@ impl TokenTable {
     pub fn get_host_token(&self) -> &str {
         let entry = self.0.iter().find(|entry| entry.principal == Principal::Host);
         &entry.expect("every table has a host token").token
+    }
+}
+
+/// Returns the quota of each account. Fails unless the entries that state one for an account agree.
+fn collect_quotas(entries: &[TokenEntry]) -> anyhow::Result<BTreeMap<Account, Quota>> {
+    let mut quotas = BTreeMap::new();
+    for (number, entry) in (1_usize..).zip(entries) {
+        let Some(quota) = entry.quota else { continue };
+        let account = entry.principal.get_account();
+        let account = account.with_context(|| format!("entry {number}: a quota needs the scope prefix= or tenant="))?;
+        let (earlier_number, expected) = *quotas.entry(account).or_insert((number, quota));
+        ensure!(
+            quota == expected,
+            "entries {earlier_number} and {number} cover the same disks, but differ in their quota"
+        );
+    }
+    Ok(quotas.into_iter().map(|(account, (_, quota))| (account, quota)).collect())
+}
+
+/// Fails if two tenants could create the same name, and so learn each other's.
+fn check_tenant_prefixes(entries: &[TokenEntry]) -> anyhow::Result<()> {
+    let describe_entry = |(number, entry): (usize, &TokenEntry)| match entry.principal.clone() {
+        Principal::Disks { prefix, tenant: Some(tenant), .. } => Some((prefix, tenant, number)),
+        _ => None,
+    };
+    let mut scopes = Vec::from_iter((1..).zip(entries).filter_map(describe_entry));
+    scopes.sort();
+    // In this order, a prefix directly precedes all that start with it.
+    scopes.dedup_by(|later, earlier| later.0.starts_with(&earlier.0) && later.1 == earlier.1);
+    match scopes.array_windows().find(|[earlier, later]| later.0.starts_with(&earlier.0)) {
+        Some([earlier, later]) => bail!(
+            "entries {} and {} have different tenants, but one's prefix starts with the other's: give each a prefix=",
+            earlier.2,
+            later.2
+        ),
+        None => Ok(()),
     }
 }
 
@@ -168,6 +217,24 @@ mod tests {
             (r#"{"name": "a", "token": "secret", "scope": "fork-from=a"}"#, "one scope"),
             (r#"{"name": "a", "token": "secret", "scope": "prefix="}"#, "start of a disk name"),
             (r#"{"name": "a", "token": "secret", "scope": "prefix=a*"}"#, "wildcards"),
+            (r#"{"name": "a", "token": "secret", "scope": "tenant=a tenant=b"}"#, "one scope"),
+            (r#"{"name": "a", "token": "secret", "scope": "tenant="}"#, "a tenant's name"),
+            (r#"{"name": "a", "token": "secret", "scope": "admin", "quota": {"disks": 1}}"#, "needs the scope prefix="),
+            (r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": "secret"}"#, "must be an object"),
+            (r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": {"secret": 1}}"#, "unknown field"),
+            (r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": {"size": "secret"}}"#, "`size` in its quota"),
+            (r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": {"disks": -1}}"#, "whole number"),
+            (r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": {"iops": 0}}"#, "above zero"),
+            (
+                r#"{"name": "a", "token": "b", "scope": "tenant=a", "quota": {"size": "1T"}},
+                   {"name": "c", "token": "d", "scope": "tenant=a prefix=x", "quota": {"size": "2T"}}"#,
+                "entries 2 and 3 cover the same disks",
+            ),
+            (
+                r#"{"name": "a", "token": "b", "scope": "tenant=a"}, {"name": "c", "token": "d", "scope": "tenant=a prefix=a.a"},
+                   {"name": "e", "token": "f", "scope": "tenant=a.b"}"#,
+                "entries 2 and 4 have different tenants",
+            ),
             (r#"{"name": "a", "token": "", "scope": "admin"}"#, "entry 2: the API token must be"),
             (r#"{"name": "a secret", "token": "secret", "scope": "admin"}"#, "its name must be"),
             (r#"{"name": "secret", "token": "secret", "scope": "admin"}"#, "equals its token"),

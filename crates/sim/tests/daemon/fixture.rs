@@ -175,6 +175,8 @@ pub struct Cluster {
     pub backup: Option<BackupConfig>,
     /// If set, all hosts have the same wall clock, which shows `START_TIME` at this instant.
     pub clock_start: Option<Instant>,
+    /// The text of the token file, in place of [`TOKEN_SCOPES`].
+    pub token_file: Option<String>,
     zones: Zones,
     network: Arc<Network>,
 }
@@ -260,7 +262,9 @@ impl Cluster {
             log_server_connector: None,
         };
         let daemon = Daemon::start(config, "token", dependencies).await.unwrap();
-        let router = build_router(daemon.clone(), AcceptedTokens::new(TokenTable::from_scopes(TOKEN_SCOPES).unwrap()));
+        let tokens =
+            self.token_file.as_deref().map_or_else(|| TokenTable::from_scopes(TOKEN_SCOPES), TokenTable::parse);
+        let router = build_router(daemon.clone(), AcceptedTokens::new(tokens.unwrap()));
         self.network.0.lock().insert(name.clone(), (process.clone(), router));
         Host { daemon, client: self.create_client(&name, "token"), process, socket, connection, zone_connections }
     }

@@ -142,7 +142,7 @@ async fn version_is_checked_again_after_a_swap_that_conflicts() {
             flush_block(&*wake_disk(&peer, false).await).await;
             let disk = peer.client.sleep_disk("disk").await.unwrap();
             gate.cancel();
-            disk
+            wakedisk_api::Disk { attachment_io: None, ..disk }
         };
         let (result, expected_disk) = tokio::join!(send_request(&host, request, Some(&version)), flush_on_peer);
         assert_eq!(result, Err(ErrorKind::PreconditionFailed), "{request}");

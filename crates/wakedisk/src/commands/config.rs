@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use wakedisk_host::{HostArgs, TokenTable, check_config, convert_token_file};
+use wakedisk_host::{HostArgs, TokenEntry, TokenTable, check_config, convert_token_file};
 
 use crate::output::{format_table, print_text};
 
@@ -37,8 +37,13 @@ pub async fn run(command: ConfigCommand) -> anyhow::Result<()> {
 }
 
 fn format_tokens(table: &TokenTable) -> String {
-    let rows = table.entries().iter().map(|entry| [entry.name.clone(), entry.principal.to_string()]);
-    format_table(["TOKEN NAME", "SCOPE"], rows)
+    let quotas = table.get_quotas();
+    let format_row = |entry: &TokenEntry| {
+        let quota = entry.principal.get_account().and_then(|account| quotas.get(&account));
+        let suffix = quota.map(|quota| format!(" (quota: {quota})")).unwrap_or_default();
+        [entry.name.clone(), format!("{}{suffix}", entry.principal)]
+    };
+    format_table(["TOKEN NAME", "SCOPE"], table.entries().iter().map(format_row))
 }
 
 /// Returns the text to print.

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use wakedisk_api::{
-    Attachment, Client, CreateRequest, Creation, Disk, DiskPage, DiskState, ForkRequest, LabelUpdate, Labels, Limits,
-    ListQuery, Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label, parse_size,
+    Attachment, Client, CreateRequest, Creation, Disk, DiskPage, DiskState, ForkRequest, IoTotals, LabelUpdate, Labels,
+    Limits, ListQuery, Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label,
+    parse_size,
 };
 
 use super::Action;
@@ -178,7 +179,14 @@ impl Action for SleepArgs {
     }
 
     fn format_output(&self, disk: &Disk) -> String {
-        format!("{} is {} at generation {}", disk.name, disk.state, disk.generation)
+        let format_totals = |IoTotals { read_count, read_bytes, write_count, written_bytes, flush_count, .. }| {
+            let (read_size, written_size) = (format_size(read_bytes), format_size(written_bytes));
+            format!(
+                "; reads: {read_count} ({read_size}), writes: {write_count} ({written_size}), flushes: {flush_count}"
+            )
+        };
+        let totals = disk.attachment_io.map(format_totals).unwrap_or_default();
+        format!("{} is {} at generation {}{totals}", disk.name, disk.state, disk.generation)
     }
 }
 

@@ -87,7 +87,7 @@ async fn each_scope_reaches_only_its_routes() {
     };
     assert_eq!(list_allowed_routes("copier").await, select_routes(is_for_backup));
     let is_without_disk_name = |route: &str| {
-        let queries = ["deleted-disks", "disks", "host", "hosts", "openapi.json"];
+        let queries = ["deleted-disks", "disks", "host", "hosts", "openapi.json", "usage"];
         route.contains("/v1/imports")
             || route.contains("/v1/exports")
             || route.strip_prefix("GET /v1/").is_some_and(|path| queries.contains(&path))

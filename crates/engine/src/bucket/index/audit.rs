@@ -98,7 +98,9 @@ impl HeadIndex {
                     writer.write_entry(requester, kind, &row.key).await
                 }
                 // The entries only cost listings a read, so a failed removal is left to GC.
-                None if !row.listed_indexes.is_empty() => drop(self.remove_entries(requester, stored, false).await),
+                None if !row.listed_indexes.is_empty() => {
+                    drop(self.remove_entries(requester, stored, stored.head.get_tenant_name(), false).await)
+                }
                 _ => {}
             }
         };

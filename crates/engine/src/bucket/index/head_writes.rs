@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use wakedisk_format::keys::{IndexKind, LabelEntry};
-use wakedisk_format::{DiskState, Head, Labels};
+use wakedisk_format::keys::{IndexKind, LabelEntry, TenantIndex};
+use wakedisk_format::{DiskKey, DiskState, Head, Labels, TenantName};
 use wakedisk_store::Requester;
 
 use super::labels::{build_label_entries, get_label_entries};
@@ -18,6 +18,10 @@ pub(super) fn get_required_index(head: &Head) -> Option<IndexKind> {
         DiskState::Moved => None,
         DiskState::SoftDeleted | DiskState::Deleted => (!head.is_final_tombstone()).then_some(IndexKind::Deleted),
     }
+}
+
+fn format_tenant_entry_key(key: &DiskKey, head: &Head) -> Option<String> {
+    head.get_tenant_name().map(|tenant| TenantIndex(tenant).format_entry_key(key))
 }
 
 impl IndexWriter {
@@ -43,6 +47,7 @@ impl IndexWriter {
     pub async fn record_creation(self: &Arc<Self>, requester: Requester, stored: &mut StoredHead) {
         if stored.head.state == DiskState::Creating {
             self.start_entry_write(requester, stored, IndexKind::Live.format_entry_key(&stored.key));
+            self.start_tenant_entry(requester, stored, stored.head.get_tenant_name().cloned().as_ref());
             // GC finds the packs of an abandoned import through its entry.
             if stored.head.reservation.is_none() {
                 self.ensure_live_entries(requester, stored).await;
@@ -57,10 +62,17 @@ impl IndexWriter {
         }
     }
 
-    /// Returns once the indexes of live heads and of labels have `stored`.
+    /// Starts writing the entry that the commit of `reservation` as a disk of `tenant` needs.
+    pub fn start_tenant_entry(self: &Arc<Self>, requester: Requester, reservation: &mut StoredHead, tenant: Option<&TenantName>) {
+        if let Some(tenant) = tenant {
+            self.start_entry_write(requester, reservation, TenantIndex(tenant).format_entry_key(&reservation.key));
+        }
+    }
+
+    /// Returns once the indexes of live heads, of labels and of its tenant have `stored`.
     pub async fn ensure_live_entries(&self, requester: Requester, stored: &StoredHead) {
         let label_entries = get_label_entries(&stored.key, &stored.head);
-        let object_keys = label_entries.iter().map(LabelEntry::format_key);
+        let object_keys = label_entries.iter().map(LabelEntry::format_key).chain(format_tenant_entry_key(&stored.key, &stored.head));
         self.ensure_entries(requester, stored, object_keys.chain([IndexKind::Live.format_entry_key(&stored.key)]))
             .await;
     }
@@ -74,9 +86,10 @@ impl IndexWriter {
         if !head.state.is_name_free() {
             let is_commit = (previous.state, head.state) == (DiskState::Creating, DiskState::Live);
             let live_key = (is_unindexed || is_commit).then(|| IndexKind::Live.format_entry_key(key));
+            let tenant_key = live_key.as_ref().and_then(|_| format_tenant_entry_key(key, head));
             let is_relabelled = is_unindexed || head.label_version != previous.label_version;
             let label_entries = if is_relabelled { get_label_entries(key, head) } else { BTreeSet::new() };
-            let object_keys = label_entries.iter().map(LabelEntry::format_key).chain(live_key);
+            let object_keys = label_entries.iter().map(LabelEntry::format_key).chain(live_key).chain(tenant_key);
             return self.ensure_entries(requester, current, object_keys).await;
         }
         // GC removes the entry of a tombstone that has a successor and no packs.

@@ -10,8 +10,9 @@ mod name_page;
 
 use std::sync::Arc;
 
-use wakedisk_format::keys::IndexKind;
-use wakedisk_store::{ListPage, Requester, Store};
+use wakedisk_format::keys::{IndexKind, TenantIndex};
+use wakedisk_format::{DiskKey, DiskState, TenantName};
+use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::audit::AuditedKey;
 use self::head_writes::get_required_index;
@@ -109,12 +110,23 @@ impl HeadIndex {
         range.limit_page(IndexPage { next_after: keys.last().filter(|_| is_truncated).cloned(), keys })
     }
 
+    /// Returns the first heads in `range` that may be live, retained or importing disks of `tenant`.
+    pub async fn list_tenant_page(&self, requester: Requester, tenant: &TenantName, range: &KeyRange) -> IndexPage {
+        let index = TenantIndex(tenant);
+        let prefix = index.get_prefix() + &range.name_prefix;
+        let start = (prefix.as_str(), range.after.as_ref().map(|key| index.format_entry_key(key)));
+        let (keys, is_truncated) =
+            list_entries(&self.store, requester, start, MAX_KEYS_PER_REQUEST, |key| index.parse_entry_key(key)).await;
+        range.limit_page(IndexPage { next_after: keys.last().filter(|_| is_truncated).cloned(), keys })
+    }
+
     /// Removes the entries that neither `stored` nor any later version needs. `is_retired` says that it is a tombstone
-    /// with a successor and no packs. Rules `RemoveOnlyAfterDelete` and `RemoveOnlyAfterFinalTombstone`.
+    /// with a successor and no packs. `tenant` is the one that it has had. Rules `RemoveOnlyAfterDelete` and `RemoveOnlyAfterFinalTombstone`.
     pub async fn remove_entries(
         &self,
         requester: Requester,
         stored: &StoredHead,
+        tenant: Option<&TenantName>,
         is_retired: bool,
     ) -> Result<(), DeleteError> {
         let kinds: &[IndexKind] = match get_required_index(&stored.head).filter(|_| !is_retired) {
@@ -122,7 +134,9 @@ impl HeadIndex {
             Some(IndexKind::Deleted) => &[IndexKind::Live],
             None => &[IndexKind::Live, IndexKind::Deleted],
         };
-        let keys = Vec::from_iter(kinds.iter().map(|kind| kind.format_entry_key(&stored.key)));
+        let mut keys = Vec::from_iter(kinds.iter().map(|kind| kind.format_entry_key(&stored.key)));
+        let tenant = tenant.filter(|_| stored.head.state != DiskState::SoftDeleted);
+        keys.extend(tenant.map(|tenant| TenantIndex(tenant).format_entry_key(&stored.key)));
         let group = KeyGroup { keys: &keys, preconditions: &[stored.to_precondition()] };
         self.deleter.try_delete_keys(requester, GcPriority::Sleeping, group).await
     }

@@ -12,7 +12,8 @@ use wakedisk_store::MAX_KEYS_PER_REQUEST;
 use super::{Catalog, DescriptorReads, DiskFilter, DiskPage, REQUESTER, skip_damaged};
 use crate::bucket::{KeyRange, NamePage, StoredHead, get_last_key};
 use crate::disk::DiskInfo;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
+use crate::util::tenant_scope::check_head_tenant;
 
 /// A page starts no LIST beyond these, so that its latency does not grow with the heads that it skips.
 const MAX_LISTS_PER_PAGE: usize = 2;
@@ -76,12 +77,15 @@ impl<'a> PageBuilder<'a> {
                 Some(heads.commit_if_linked(REQUESTER, stored).await?)
             }
             Candidate::Cached(stored) => Some((**stored).clone()),
-            Candidate::Name(name) => heads
-                .read_newest_head(REQUESTER, name)
-                .await?
-                .inspect(|stored| self.catalog.head_cache.insert_head(stored)),
+            Candidate::Name(name) => match heads.read_newest_head(REQUESTER, name).await {
+                Err(EngineError::Forbidden(_)) => None,
+                result => result?.inspect(|stored| self.catalog.head_cache.insert_head(stored)),
+            },
         };
-        match stored.filter(|stored: &StoredHead| stored.head.state == DiskState::Live) {
+        let is_listed = |StoredHead { key, head, .. }: &StoredHead| {
+            head.state == DiskState::Live && check_head_tenant(key, head).is_ok()
+        };
+        match stored.filter(is_listed) {
             Some(stored) => self.catalog.describe_head(stored, &self.reads).await,
             None => Ok(None),
         }

@@ -17,6 +17,7 @@ mod ownership;
 mod packs;
 mod pins;
 mod quiescence;
+mod quotas;
 mod reattachment;
 mod recovery;
 mod resumption;
