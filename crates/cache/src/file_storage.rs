@@ -1,4 +1,4 @@
-//! Segments striped over the files of one directory, and one file for the header and the records.
+//! Segments striped over the files of one directory, one file for the header and the records, and one for the origins.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
-use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, FileType, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::index::RECORD_SIZE;
-use crate::layout::Layout;
+use crate::layout::{Layout, ORIGIN_SIZE};
 use crate::persistence::HEADER_SIZE;
 use crate::{Area, BLOCK_SIZE, CacheStorage, Position, StoreVersion};
 
@@ -35,6 +35,7 @@ struct Directory {
     data_files: Vec<File>,
     /// The header shares a filesystem block with the first records, so it can be written on a full filesystem.
     index_file: File,
+    origin_file: File,
     read_flags: ReadWriteFlags,
 }
 
@@ -59,7 +60,9 @@ impl Directory {
         let data_files = (0..FILE_COUNT).map(open_data_file).collect::<io::Result<_>>()?;
         let index_length = HEADER_SIZE as u64 + compute_offset(layout, layout.segment_count, RECORD_SIZE);
         let index_file = open_private_file(&handle, "index.cache", index_length)?;
-        Ok(Self { handle, data_files, index_file, read_flags })
+        let origin_length = compute_offset(layout, layout.segment_count, ORIGIN_SIZE);
+        let origin_file = open_private_file(&handle, "origins.cache", origin_length)?;
+        Ok(Self { handle, data_files, index_file, origin_file, read_flags })
     }
 
     fn is_deleted(&self) -> bool {
@@ -148,7 +151,7 @@ impl FileStorage {
     }
 
     fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
-        let Directory { data_files, index_file, .. } = directory.ok_or(ErrorKind::StorageFull)?;
+        let Directory { data_files, index_file, origin_file, .. } = directory.ok_or(ErrorKind::StorageFull)?;
         let index = position.segment_index;
         let (file, start) = match position.area {
             Area::Data => (
@@ -156,6 +159,7 @@ impl FileStorage {
                 compute_offset(self.layout, index / FILE_COUNT, BLOCK_SIZE),
             ),
             Area::Records => (index_file, HEADER_SIZE as u64 + compute_offset(self.layout, index, RECORD_SIZE)),
+            Area::Origins => (origin_file, compute_offset(self.layout, index, ORIGIN_SIZE)),
             Area::Header => (index_file, 0),
         };
         Ok((file, start + position.offset as u64))
@@ -199,6 +203,18 @@ impl CacheStorage for FileStorage {
             Ok(_) | Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Err(ErrorKind::WouldBlock.into()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// A hole spares the device the write.
+    fn erase(&self, position: Position, length: usize) -> io::Result<()> {
+        let punch_hole = || {
+            let directory = self.directory.read();
+            let (file, offset) = self.locate(directory.as_ref(), position).ok()?;
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            (position.area == Area::Data && !self.is_released.load(Ordering::Relaxed)).then_some(())?;
+            rustix::fs::fallocate(file, flags, offset, length as u64).ok()
+        };
+        punch_hole().map_or_else(|| self.write(position, &mut [IoSlice::new(&vec![0; length])]), Ok)
     }
 
     fn write(&self, position: Position, mut data: &mut [IoSlice<'_>]) -> io::Result<()> {

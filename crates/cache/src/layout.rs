@@ -7,6 +7,8 @@ use crate::{Area, BLOCK_SIZE, MAX_FRAME_BLOCKS, Position};
 
 /// One bit of a `u64` for each.
 const MAX_SEGMENT_BLOCKS: u32 = u64::BITS;
+/// The bytes of a block in [`Area::Origins`].
+pub(crate) const ORIGIN_SIZE: usize = 24;
 /// Small caches use smaller segments, so that they still have this many units of eviction.
 const MIN_SEGMENT_COUNT: u32 = 16;
 
@@ -41,6 +43,10 @@ impl Layout {
 
     pub fn locate_record(self, address: u32) -> Position {
         self.locate_item(Area::Records, RECORD_SIZE, address)
+    }
+
+    pub fn locate_origin(self, address: u32) -> Position {
+        self.locate_item(Area::Origins, ORIGIN_SIZE, address)
     }
 
     fn locate_item(self, area: Area, item_size: usize, address: u32) -> Position {

@@ -10,6 +10,8 @@ pub enum Area {
     Data,
     /// One index record for each of a segment's blocks.
     Records,
+    /// The pack of each of a segment's blocks.
+    Origins,
     /// What [`crate::Cache::save`] writes. Its `segment_index` is 0.
     Header,
 }
@@ -32,6 +34,11 @@ pub trait CacheStorage: Send + Sync + 'static {
     fn try_read(&self, position: Position, buffer: &mut [u8]) -> io::Result<()>;
 
     fn write(&self, position: Position, data: &mut [IoSlice<'_>]) -> io::Result<()>;
+
+    /// Replaces `length` bytes by zeros.
+    fn erase(&self, position: Position, length: usize) -> io::Result<()> {
+        self.write(position, &mut [IoSlice::new(&vec![0; length])])
+    }
 
     /// Returns the version with which a process that is still running has saved this storage.
     fn get_inherited_version(&self) -> Option<StoreVersion> {

@@ -25,7 +25,8 @@ use crate::shard::Shard;
 use crate::signature;
 use crate::zonal::{SESSION_DURATION, create_session, is_zonal_bucket};
 
-const STORED_HEADERS: [&str; 4] = ["cache-control", "content-disposition", "content-encoding", "content-type"];
+const STORED_HEADERS: [&str; 5] =
+    ["cache-control", "content-disposition", "content-encoding", "content-type", "x-amz-storage-class"];
 /// Hashing a larger body would delay the other requests of a runtime thread.
 const MAX_INLINE_BODY_SIZE: usize = 4 << 20;
 

@@ -27,7 +27,7 @@ use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::{EngineError, Result};
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
-use crate::gc::{Collector, GcOptions, GcReport, GcState, start_collector};
+use crate::gc::{Collector, GcOptions, GcReport, GcState, run_cache_erasure, start_collector};
 use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator, HolderSweep, resume_disk};
 use crate::log::{LogCleaner, LogWriter, OwnLogs, ServerPool, run_logs};
 use crate::metrics::Counters;
@@ -37,6 +37,7 @@ use crate::pacing::gc_rate::GcPriority;
 use crate::pacing::hedging::HedgeBudget;
 use crate::pacing::window::Window;
 use crate::packs::PackStore;
+use crate::packs::cache_erasure::CacheEraser;
 use crate::packs::fetcher::Fetcher;
 use crate::packs::reader::PackReader;
 use crate::prefetch::Prefetcher;
@@ -302,6 +303,10 @@ impl Engine {
             supervisor.spawn_service("tenant poll", keys.clone().poll_tenants());
         }
         start_collector(&collector);
+        let open_disks = disks.clone();
+        let list_open_ids = Box::new(move || open_disks.get_all().iter().map(|disk| disk.id()).collect());
+        let eraser = CacheEraser { packs: packs.clone(), counters: counters.clone(), list_open_ids };
+        supervisor.spawn_service("cache erasure", run_cache_erasure(collector.clone(), eraser));
         for store in own_log_stores.iter().map(|log_store| log_store.store.clone()).chain([store.clone()]) {
             supervisor.spawn_service("probe sweep", async move { store.sweep_probe_keys().await });
         }

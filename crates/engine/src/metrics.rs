@@ -67,5 +67,6 @@ define_counters! {
     history_count => "history_pages", "Access histories stored";
     history_bytes => "history_page_bytes", "Uncompressed bytes of those histories";
     rewritten_chunk_count => "history_rewritten_chunks", "Chunks of access histories that were stored again, contiguously";
+    cache_erased_bytes => "cache_erased_bytes", "Cached data of deleted packs that was erased";
     fenced_disk_count => "fenced_disks", "Awake disks lost to another host";
 }

@@ -1,7 +1,7 @@
 //! GC's queue of work, its clock and the progress of its audit. Times are milliseconds on that clock.
 
 use crate::keys::LabelEntry;
-use crate::{DiskKey, LogId, PinId};
+use crate::{DiskId, DiskKey, LogId, PinId};
 
 pub const GC_CLOCK_KEY: &str = "gc/clock";
 pub const GC_AUDIT_KEY: &str = "gc/audit";
@@ -76,6 +76,26 @@ pub struct GcAudit {
     pub scans: Vec<GcScan>,
     /// Makes each body and therefore each ETag unique.
     pub nonce: u64,
+}
+
+/// Names purged disks whose packs GC has deleted, wholly or in part.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PurgeNotice {
+    pub disk_ids: Vec<DiskId>,
+}
+
+impl PurgeNotice {
+    pub const KEY_PREFIX: &str = "gc/purged/";
+
+    pub fn format_key(nonce: u64) -> String {
+        format!("{}{nonce:016x}", Self::KEY_PREFIX)
+    }
+
+    pub fn parse_key(key: &str) -> Option<u64> {
+        u64::from_str_radix(key.strip_prefix(Self::KEY_PREFIX)?, 16)
+            .ok()
+            .filter(|nonce| Self::format_key(*nonce) == key)
+    }
 }
 
 impl GcEntry {

@@ -49,6 +49,7 @@ impl Invariants for GcClock {}
 impl Invariants for GcBatch {}
 impl Invariants for GcAudit {}
 impl Invariants for crate::QuotaLedger {}
+impl Invariants for crate::PurgeNotice {}
 impl Invariants for Marker {}
 impl Invariants for MasterKeyRecord {}
 impl Invariants for GroupMarker {}

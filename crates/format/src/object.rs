@@ -90,6 +90,7 @@ define_object!(GcClock, version = 3, schema::GcClockMessage, refuse_format_1);
 define_object!(GcBatch, version = 3, schema::GcBatchMessage, refuse_format_1);
 define_object!(GcAudit, version = 3, schema::GcAuditMessage, refuse_format_1);
 define_object!(crate::QuotaLedger, version = 5, schema::QuotaLedgerMessage, refuse_format_1);
+define_object!(crate::PurgeNotice, version = 3, schema::PurgeNoticeMessage, refuse_format_1);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);

@@ -1,7 +1,7 @@
 //! The parsers of the keys that a listing returns.
 
 use wakedisk_format::keys::*;
-use wakedisk_format::{BackupKey, GcBatchKey};
+use wakedisk_format::{BackupKey, GcBatchKey, PurgeNotice};
 
 use crate::AcceptedKinds;
 
@@ -22,6 +22,7 @@ pub fn check_key(input: &[u8]) -> AcceptedKinds {
         ("holder", HolderEntry::parse_key(key).as_ref().map(HolderEntry::format_key)),
         ("label", LabelEntry::parse_key(key).as_ref().map(LabelEntry::format_key)),
         ("gc batch", GcBatchKey::parse(key).as_ref().map(GcBatchKey::format)),
+        ("purge notice", PurgeNotice::parse_key(key).map(PurgeNotice::format_key)),
         ("log marker", parse_log_marker_key(key).map(format_log_marker_key)),
     ];
     let mut kinds = AcceptedKinds::new();

@@ -38,6 +38,8 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<GcClock>("gc clock");
     checker.check_object::<GcBatch>("gc batch");
     checker.check_object::<GcAudit>("gc audit");
+    checker.check_object::<PurgeNotice>("gc purge notice");
+    checker.check_object::<QuotaLedger>("quota ledger");
     checker.check_object::<Marker>("marker");
     checker.check_object::<GroupMarker>("group marker");
     checker.check_object::<CheckpointTable>("checkpoint table");

@@ -91,6 +91,8 @@ fn replays_stored_objects_of_every_version() {
         ("gc clock", GcClock::VERSION),
         ("gc batch", GcBatch::VERSION),
         ("gc audit", GcAudit::VERSION),
+        ("gc purge notice", PurgeNotice::VERSION),
+        ("quota ledger", QuotaLedger::VERSION),
         ("marker", Marker::VERSION),
         ("group marker", GroupMarker::VERSION),
         ("checkpoint table", CheckpointTable::VERSION),
@@ -103,7 +105,7 @@ fn replays_stored_objects_of_every_version() {
         ("history", AccessHistory::VERSION),
     ];
     let kinds_after_format_1 =
-        ["bucket format", "group marker", "checkpoint table", "snapshot page", "snapshot directory"];
+        ["bucket format", "quota ledger", "group marker", "checkpoint table", "snapshot page", "snapshot directory"];
     let versioned_kinds = newest_versions.into_iter().flat_map(|(kind, newest_version)| {
         let oldest_version = if kinds_after_format_1.contains(&kind) || kind.starts_with("gc ") { 2 } else { 1 };
         (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))

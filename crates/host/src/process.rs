@@ -288,7 +288,8 @@ async fn start_daemon(
     let address = listener.local_addr()?;
     let (name, api_url) = (settings.get_host_name(address), settings.get_advertised_url(address)?);
     let store_options = settings.get_store_options();
-    let backend = Arc::new(S3Backend::new(&settings.store, &store_options)?);
+    let backend = S3Backend::new(&settings.store, &store_options)?;
+    let backend = Arc::new(backend.with_pack_storage_class(settings.engine.gc.get_pack_storage_class()));
     if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
     }

@@ -48,7 +48,7 @@ fn keeps_what_fits_after_a_change_of_capacity() {
     for (capacity, expected) in [(2 * CAPACITY, 128), (CAPACITY / 2, 64), (MIB, 0), (0, 0)] {
         let directory = save_full_cache();
         assert_eq!(count_hits(&restore_cache(directory.path(), capacity), 1, 0..128, 16), expected);
-        assert!(sum_file_sizes(directory.path()) <= 4096 + capacity * 1006 / 1000, "capacity={capacity}");
+        assert!(sum_file_sizes(directory.path()) <= 4096 + capacity * 1012 / 1000, "capacity={capacity}");
     }
 }
 

@@ -469,6 +469,7 @@ impl<'a> AwakeDiskCollector<'a> {
     fn queue_deletions(&self, head: &Head, garbage: Vec<(String, u64)>) {
         let head_precondition = self.context.create_precondition(self.disk.key(), head);
         let preconditions = self.roots.list_preconditions(head, head_precondition, &garbage);
+        self.context.collector.state.pending_notice.add_ancestors(head, &garbage);
         self.context.collector.queue_deletions(self.disk.key(), garbage, preconditions);
     }
 

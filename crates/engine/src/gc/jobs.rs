@@ -114,8 +114,11 @@ impl Collector {
 
     /// Stores the work that only this process knows of, before it exits.
     pub async fn store_pending_work(&self) {
-        self.defer_requests(self.queue.take_requests()).await;
-        self.queue.store_deferred_entries().await;
+        let store_entries = async {
+            self.defer_requests(self.queue.take_requests()).await;
+            self.queue.store_deferred_entries().await;
+        };
+        futures::join!(store_entries, super::purge_notices::store_notice(self));
     }
 
     /// Processes `entries`, and then deletes `batches`. Calls `on_examined` with the number of operations so far before the

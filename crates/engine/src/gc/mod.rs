@@ -19,6 +19,7 @@ mod jobs;
 mod late_puts;
 mod maintenance;
 mod pins;
+mod purge_notices;
 mod relocation;
 mod requested_pass;
 mod retention;
@@ -50,6 +51,8 @@ use self::awake_disks::AwakeDisks;
 use self::deletions::PendingDeletion;
 use self::follow_up::FollowUp;
 use self::jobs::Job;
+use self::purge_notices::PendingNotice;
+pub(crate) use self::purge_notices::run_cache_erasure;
 pub use self::requested_pass::GcOptions;
 use self::timers::VersionTimers;
 use crate::bucket::{
@@ -147,6 +150,7 @@ pub(crate) struct GcState {
     maintained_keys: Mutex<BTreeSet<Option<DiskKey>>>,
     /// The garbage of awake disks, which is deleted in shared requests.
     pending_deletions: Mutex<Vec<PendingDeletion>>,
+    pending_notice: PendingNotice,
     excess: HostExcess,
     /// Bound the memory of compaction.
     awake_steps: Semaphore,
@@ -167,6 +171,7 @@ impl GcState {
             examinations: Semaphore::new(CONCURRENT_DISK_COUNT),
             maintained_keys: Mutex::default(),
             pending_deletions: Mutex::default(),
+            pending_notice: PendingNotice::default(),
             excess: HostExcess::default(),
             awake_steps: Semaphore::new(AWAKE_STEP_COUNT),
             sleeping_steps: Semaphore::new(4),
@@ -223,6 +228,7 @@ impl Collector {
 pub(crate) fn start_collector(collector: &Arc<Collector>) {
     let supervisor = &collector.supervisor;
     supervisor.spawn_service("GC queue writer", collector.queue.clone().run_writer());
+    supervisor.spawn_service("purge notices", purge_notices::run_writer(collector.clone()));
     supervisor.spawn_service("GC requests", jobs::run_requests(collector.clone()));
     supervisor.spawn_service("GC of late PUTs", late_puts::run_late_puts(collector.clone()));
     if collector.config.gc.is_enabled {

@@ -76,14 +76,21 @@ impl GcContext<'_> {
         if outcome.version.is_none() && !self.is_applicable(entry, &stored).await? {
             return Ok(());
         }
+        let initial_etag = stored.etag.clone();
         let result = async {
             match self.advance_state(&mut stored, is_successor_followed, outcome).await? {
+                true if stored.etag == initial_etag && self.is_left_cold(&stored.head).await? => Ok(()),
                 true => self.collect_packs(&mut stored, inventory.filter(|_| entry.epoch.is_some()), outcome).await,
                 false => Ok(()),
             }
         };
         let result = result.await;
         outcome.version = Some(stored.etag.clone());
+        // A scan that changes nothing has found a purge that was announced long ago.
+        let is_new = self.scope == Scope::Entry || stored.etag != initial_etag;
+        if stored.head.state == DiskState::Deleted && !stored.head.was_never_live && is_new && !self.is_dry_run {
+            self.collector.state.pending_notice.add_disk(stored.head.id);
+        }
         // The disk is retained, or its forks keep it.
         if result.is_ok()
             && stored.head.is_pin_needed()
@@ -258,6 +265,9 @@ impl GcContext<'_> {
             &roots.list_preconditions(head, self.create_precondition(&stored.key, head), &garbage),
         )
         .await?;
+        if !self.is_dry_run {
+            self.collector.state.pending_notice.add_ancestors(head, &garbage);
+        }
         let mut inherited = inherited?;
         let is_emptied =
             |ancestor: &&StoredHead| has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id);

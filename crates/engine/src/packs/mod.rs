@@ -1,5 +1,6 @@
 //! Packs, the manifests in them, and the caches in front of them.
 
+pub mod cache_erasure;
 pub mod fetcher;
 pub mod in_flight;
 pub mod index;

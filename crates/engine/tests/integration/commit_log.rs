@@ -63,7 +63,7 @@ async fn idle_host_truncates_its_log_and_then_writes_only_heartbeats() {
     disk.read(1 << 29, 512).await.unwrap();
     sleep_seconds(120).await;
     let is_liveness_request = |(method, key): &(Method, String)| match method {
-        Method::List => key == "hosts/",
+        Method::List => key == "hosts/" || key == "gc/purged/",
         _ => key.ends_with("descriptor"),
     };
     assert!(requests.lock().iter().all(is_liveness_request), "requests={:?}", requests.lock());

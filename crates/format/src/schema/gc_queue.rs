@@ -2,7 +2,7 @@
 
 use super::{DiskKeyMessage, Wire, convert_field, require_field};
 use crate::keys::LabelEntry;
-use crate::{FormatError, GcAudit, GcBatch, GcClock, GcEntry, GcScan, GcTimer, PinId};
+use crate::{FormatError, GcAudit, GcBatch, GcClock, GcEntry, GcScan, GcTimer, PinId, PurgeNotice};
 
 type IdBytes = Vec<u8>;
 
@@ -56,4 +56,8 @@ define_message!(GcScan => GcScanMessage {
 define_message!(GcAudit => GcAuditMessage {
     #[prost(message, repeated, tag = "1")] scans: Vec<GcScanMessage>,
     #[prost(fixed64, tag = "2")] nonce: u64,
+});
+
+define_message!(PurgeNotice => PurgeNoticeMessage {
+    #[prost(bytes = "vec", repeated, tag = "1")] disk_ids: Vec<IdBytes>,
 });

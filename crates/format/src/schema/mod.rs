@@ -51,7 +51,7 @@ mod tenant;
 mod quota;
 
 pub use checkpoint_table::CheckpointTableMessage;
-pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage};
+pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage, PurgeNoticeMessage};
 pub use head::{HeadMessage, HeadPaddingMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
 pub use log::{
     BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,

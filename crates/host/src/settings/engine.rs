@@ -110,7 +110,7 @@ pub struct EngineSettings {
     #[arg(help_heading = "Failures")]
     no_lease: bool,
     #[command(flatten)]
-    gc: GcSettings,
+    pub gc: GcSettings,
 }
 
 impl EngineSettings {

@@ -35,9 +35,34 @@ pub struct GcSettings {
     #[arg(long, env = "WAKEDISK_LOG_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
     #[arg(default_value = humantime::format_duration(GcConfig::default().log_retention).to_string())]
     log_retention: Duration,
+    // Off, because it saves only on data that stays unread for a month, and only AWS has these classes. Use
+    // intelligent-tiering where most disks sleep that long. See journal/storage-class.md.
+    /// S3 storage class of new packs. With one, GC's audit does not read the packs of unchanged disks [default: the bucket's]
+    #[arg(long, env = "WAKEDISK_PACK_STORAGE_CLASS", value_name = "CLASS", ignore_case = true)]
+    pack_storage_class: Option<StorageClass>,
+}
+
+/// Those that are read at once and survive the loss of a zone.
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+enum StorageClass {
+    #[value(alias = "intelligent_tiering")]
+    IntelligentTiering,
+    #[value(alias = "standard_ia")]
+    StandardIa,
+    #[value(alias = "glacier_ir")]
+    GlacierIr,
 }
 
 impl GcSettings {
+    /// Returns the name that S3 uses.
+    pub fn get_pack_storage_class(&self) -> Option<&'static str> {
+        self.pack_storage_class.map(|class| match class {
+            StorageClass::IntelligentTiering => "INTELLIGENT_TIERING",
+            StorageClass::StandardIa => "STANDARD_IA",
+            StorageClass::GlacierIr => "GLACIER_IR",
+        })
+    }
+
     pub fn to_config(&self) -> GcConfig {
         GcConfig {
             is_enabled: self.gc_rate > 0,
@@ -47,6 +72,7 @@ impl GcSettings {
             reattach_timeout: self.gc_reattach_timeout,
             delete_retention: self.delete_retention,
             log_retention: self.log_retention,
+            are_packs_cold: self.pack_storage_class.is_some(),
             ..GcConfig::default()
         }
     }

@@ -19,7 +19,11 @@ pub async fn start_tenant_cluster(entries: &[(&str, &str, Value)]) -> (Cluster, 
     let mut cluster = Cluster::default();
     let entries = entries.iter().chain([&("token", "host", Value::Null)]).map(build_entry);
     cluster.token_file = Some(Value::from_iter(entries).to_string());
-    let hosts = cluster.start_hosts().await;
+    cluster.key_store = Some(Default::default());
+    let hosts: [Host; 2] = cluster.start_hosts().await;
+    for tenant in ["a", "b"] {
+        hosts[0].client.create_tenant(tenant, false).await.unwrap();
+    }
     (cluster, hosts)
 }
 

@@ -101,11 +101,11 @@ impl Bucket {
         key: &str,
         payload: PutPayload,
         checksum: &str,
-        condition: Option<(&str, &str)>,
+        headers: &[(&str, &str)],
     ) -> Result<Response, StoreError> {
         let request = self.build_request(Method::PUT, Some(key), &[]);
         let request = self.put_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
-        let request = condition.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
         let request = request.header(CHECKSUM_HEADER, checksum).header("content-length", payload.content_length());
         self.send_request(request, payload.into(), MAX_DOCUMENT_SIZE).await
     }
@@ -113,7 +113,7 @@ impl Bucket {
     /// See [`crate::Backend::test_upload_checksum`].
     pub async fn test_upload_checksum(&self, key: &str) -> Result<(), StoreError> {
         let wrong_checksum = compute_checksum(&["another body".into()]);
-        let response = self.send_put(key, "body".into(), &wrong_checksum, None).await?;
+        let response = self.send_put(key, "body".into(), &wrong_checksum, &[]).await?;
         if is_wrong_checksum_echoed(&response, &wrong_checksum)? {
             tracing::info!(bucket = self.url, "the object store does not verify {CHECKSUM_HEADER}");
             self.echoes_unverified_checksums.store(true, Relaxed);
@@ -122,16 +122,16 @@ impl Bucket {
     }
 
     /// Succeeds only on the cheapest of three proofs that the store gives: it echoes the body's checksum, or the ETag
-    /// is the body's MD5, or a GET returns the body. `condition` is a header's name and value.
+    /// is the body's MD5, or a GET returns the body. `headers` has names and values.
     pub async fn put_object(
         &self,
         key: &str,
         body: &[Bytes],
-        condition: Option<(&str, &str)>,
+        headers: &[(&str, &str)],
         proofs: Proofs,
     ) -> Result<ETag, StoreError> {
         let (payload, checksum) = (body.iter().cloned().collect::<PutPayload>(), compute_checksum(body));
-        let response = self.send_put(key, payload.clone(), &checksum, condition).await?;
+        let response = self.send_put(key, payload.clone(), &checksum, headers).await?;
         let (etag, has_echo) = verify_put(&response, &checksum)?;
         let is_proven = has_echo && !self.echoes_unverified_checksums.load(Relaxed);
         if is_proven || compute_md5(payload).await.is_some_and(|md5| md5.eq_ignore_ascii_case(&etag.0)) {

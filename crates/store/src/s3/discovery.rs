@@ -37,7 +37,7 @@ async fn detect_proof<F: Future<Output = Result<bool, StoreError>>>(
 pub(super) async fn discover_proofs(bucket: &Bucket, scratch_prefix: &str) -> Result<Proofs, StoreError> {
     let keys = [format!("{scratch_prefix}0"), format!("{scratch_prefix}1")];
     let body = Bytes::from(format!("{:032x}", rand::random::<u128>()));
-    bucket.put_object(&keys[0], std::slice::from_ref(&body), None, Proofs::NONE).await?;
+    bucket.put_object(&keys[0], std::slice::from_ref(&body), &[], Proofs::NONE).await?;
     let read_object = async |proofs| Ok(bucket.get_object(&keys[0], None, proofs).await?.bytes == body);
     let read_range = async |proofs| Ok(bucket.get_object(&keys[0], Some(&(1..5)), proofs).await?.bytes == body[1..5]);
     let query = ListQuery { prefix: scratch_prefix.to_owned(), ..ListQuery::default() };

@@ -148,8 +148,8 @@ async fn parse_response(response: Response) -> Vec<&'static str> {
         assert!(object.bytes == CONTENT || checksum.is_none());
         accepted.push("object");
     }
-    accepted.extend(bucket.put_object(KEY, &[CONTENT.into()], None, proofs).await.ok().map(|_| "write"));
-    assert!(bucket.put_object(KEY, &["other content".into()], None, proofs).await.is_err());
+    accepted.extend(bucket.put_object(KEY, &[CONTENT.into()], &[], proofs).await.ok().map(|_| "write"));
+    assert!(bucket.put_object(KEY, &["other content".into()], &[], proofs).await.is_err());
     let query = ListQuery { prefix: "fleet/".to_owned(), is_sorted: true, ..ListQuery::default() };
     if let Ok(objects) = bucket.list_objects(&query, proofs).await.map(|listing| listing.objects) {
         assert!(objects.iter().all(|object| object.key.starts_with("fleet/")));
