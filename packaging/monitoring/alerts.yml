@@ -131,3 +131,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The backup is {{ $value | humanizeDuration }} behind. `wakedisk backup status` gives the cause."
+      - alert: WakediskTenantKeyUnavailable
+        expr: wakedisk_tenant_keys_unavailable > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} uses keys of {{ $value }} tenants that the key store lacks."
+      - alert: WakediskKeyStoreUnreachable
+        expr: wakedisk_tenant_record_age_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The key store has not answered {{ $labels.instance }} for {{ $value | humanizeDuration }}."
+      - alert: WakediskResumptionRefused
+        # The counter starts with the process, usually before its first scrape.
+        expr: wakedisk_refused_resumptions_total > (wakedisk_refused_resumptions_total offset 15m or wakedisk_refused_resumptions_total * 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused guests of an earlier process. Its log has each cause."

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use wakedisk_api::{ApiError, Client, ErrorKind, Host, HostState, HostTime, Limits, LogServer, Quota};
 use wakedisk_backup::{Backup, Peers};
-use wakedisk_engine::{Account, QuotaAmount, Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo};
+use wakedisk_engine::{Account, Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo, QuotaAmount};
 use wakedisk_store::Environment;
 
 use crate::config::{DaemonConfig, DaemonDependencies};

@@ -344,8 +344,13 @@ impl Exports {
         self.rate_quotas.attach_device(&device);
         let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
-        let description =
-            ExportDescription { disk: name.to_string(), options, limits, store: self.config.store_name.clone(), io_totals: None };
+        let description = ExportDescription {
+            disk: name.to_string(),
+            options,
+            limits,
+            store: self.config.store_name.clone(),
+            io_totals: None,
+        };
         let bind_export = async {
             match self.prepare_journal(&disk, &description).await {
                 // The guest is connected already, and loses only its protection against a crash.

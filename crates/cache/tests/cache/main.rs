@@ -126,7 +126,8 @@ fn stays_within_any_capacity() {
             assert_eq!(count_hits(&cache, owner, sequence..sequence + 1, block_count), expected);
             assert!(cache.get_statistics().used_bytes <= capacity);
         }
-        let [index_size, origins_size] = ["index.cache", "origins.cache"].map(|name| directory.path().join(name).metadata().unwrap().len());
+        let [index_size, origins_size] =
+            ["index.cache", "origins.cache"].map(|name| directory.path().join(name).metadata().unwrap().len());
         assert!(sum_file_sizes(directory.path()) - index_size - origins_size <= capacity);
         assert!(index_size <= 4096 + capacity * 6 / 1000);
         assert!(origins_size <= capacity * 6 / 1000);

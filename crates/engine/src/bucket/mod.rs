@@ -34,7 +34,9 @@ pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
 pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
-pub(crate) use self::gc_queue::{GcQueue, MAX_ENTRIES_PER_BATCH, Requests, StoredBatch, add_duration, parse_gc_entry, read_object};
+pub(crate) use self::gc_queue::{
+    GcQueue, MAX_ENTRIES_PER_BATCH, Requests, StoredBatch, add_duration, parse_gc_entry, read_object,
+};
 pub(crate) use self::head_scan::{ListedHead, MIN_HEADS_PER_LIST};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadStore, HeadWrite, MAX_PROMPT_REFUSAL_DURATION, SnapshotLoad, StoredHead};

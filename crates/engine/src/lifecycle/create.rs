@@ -19,8 +19,8 @@ use crate::error::{EngineError, Result};
 use crate::gc::Collector;
 use crate::protocol;
 use crate::protocol::head::Attachment;
-use crate::tenants::KeyProvider;
 use crate::quota::Admission;
+use crate::tenants::KeyProvider;
 use crate::util::name_locks::NameLocks;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 

@@ -28,8 +28,8 @@ use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::prefetch::{WakePrefetch, preload_index};
 use crate::protocol;
-use crate::tenants::DiskKeys;
 use crate::quota::Admission;
+use crate::tenants::DiskKeys;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
 #[derive(Debug, Clone)]

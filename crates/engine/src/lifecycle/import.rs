@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
-    BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
-QuotaAmount,
+    BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, QuotaAmount,
+    TenantName,
 };
 use wakedisk_store::{Class, Requester};
 

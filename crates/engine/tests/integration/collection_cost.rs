@@ -46,7 +46,9 @@ async fn lists_only_the_packs_from_the_wake_of_a_fork_to_its_collection() {
     host.delete_disk("fork").await;
     sleep_seconds(900).await;
     let is_disk_key = |key: &str| {
-        !["gc/queue/", "gc/purged/", "logs/", "hosts/", "probes/", "cluster/", "held/"].iter().any(|prefix| key.starts_with(prefix))
+        !["gc/queue/", "gc/purged/", "logs/", "hosts/", "probes/", "cluster/", "held/"]
+            .iter()
+            .any(|prefix| key.starts_with(prefix))
     };
     let mut requests = requests.lock().clone();
     requests.retain(|(method, key)| *method == Method::List && is_disk_key(key));

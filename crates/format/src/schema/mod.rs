@@ -47,8 +47,8 @@ mod gc_queue;
 mod head;
 mod log;
 mod pages;
-mod tenant;
 mod quota;
+mod tenant;
 
 pub use checkpoint_table::CheckpointTableMessage;
 pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage, PurgeNoticeMessage};
@@ -57,8 +57,8 @@ pub use log::{
     BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,
 };
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
-pub use tenant::{MasterKeyMessage, TenantMessage};
 pub use quota::QuotaLedgerMessage;
+pub use tenant::{MasterKeyMessage, TenantMessage};
 
 /// Converts a type to and from `W`, its protobuf representation.
 pub trait Wire<W>: Sized {

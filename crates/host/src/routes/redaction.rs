@@ -14,8 +14,21 @@ use crate::tokens::Principal;
 /// The fields that can quote a failure of the host, which need not concern the caller's disk.
 const DIAGNOSTIC_FIELDS: [&str; 5] = ["message", "error", "stall_reason", "failure", "cause"];
 /// The first segments of the keys that have a disk's name or id. A test checks them against `docs/internals/formats.md`.
-const DISK_KEY_KINDS: [&str; 13] =
-    ["backups", "deleted", "heads", "held", "labels", "live", "owned", "packs", "pins", "quotas", "snapshots", "tenants", "undeletes"];
+const DISK_KEY_KINDS: [&str; 13] = [
+    "backups",
+    "deleted",
+    "heads",
+    "held",
+    "labels",
+    "live",
+    "owned",
+    "packs",
+    "pins",
+    "quotas",
+    "snapshots",
+    "tenants",
+    "undeletes",
+];
 
 fn redact_keys(text: &str, name_prefix: &str) -> String {
     let mut text = text.to_owned();

@@ -42,7 +42,8 @@ fn promtool_accepts_the_rules_and_every_query_of_the_dashboard() {
 async fn every_metric_and_label_in_the_rules_and_the_dashboard_exists() {
     let args = vec!["--metrics-listen=127.0.0.1:0".to_owned()];
     let log_servers = LogServerConfig { count: 3, capacity_bytes: 64 << 20, args, ..LogServerConfig::default() };
-    let source = Cluster::start(ClusterConfig { log_servers, ..ClusterConfig::new(BINARY) }).await.unwrap();
+    let source =
+        Cluster::start(ClusterConfig { log_servers, has_key_store: true, ..ClusterConfig::new(BINARY) }).await.unwrap();
     let target_config = ClusterConfig { log_store_count: 3, ..ClusterConfig::new(BINARY) };
     let target = source.start_backup_target(target_config).await.unwrap();
 

@@ -63,7 +63,12 @@ impl IndexWriter {
     }
 
     /// Starts writing the entry that the commit of `reservation` as a disk of `tenant` needs.
-    pub fn start_tenant_entry(self: &Arc<Self>, requester: Requester, reservation: &mut StoredHead, tenant: Option<&TenantName>) {
+    pub fn start_tenant_entry(
+        self: &Arc<Self>,
+        requester: Requester,
+        reservation: &mut StoredHead,
+        tenant: Option<&TenantName>,
+    ) {
         if let Some(tenant) = tenant {
             self.start_entry_write(requester, reservation, TenantIndex(tenant).format_entry_key(&reservation.key));
         }
@@ -72,7 +77,8 @@ impl IndexWriter {
     /// Returns once the indexes of live heads, of labels and of its tenant have `stored`.
     pub async fn ensure_live_entries(&self, requester: Requester, stored: &StoredHead) {
         let label_entries = get_label_entries(&stored.key, &stored.head);
-        let object_keys = label_entries.iter().map(LabelEntry::format_key).chain(format_tenant_entry_key(&stored.key, &stored.head));
+        let object_keys =
+            label_entries.iter().map(LabelEntry::format_key).chain(format_tenant_entry_key(&stored.key, &stored.head));
         self.ensure_entries(requester, stored, object_keys.chain([IndexKind::Live.format_entry_key(&stored.key)]))
             .await;
     }

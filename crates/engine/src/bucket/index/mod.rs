@@ -11,7 +11,7 @@ mod name_page;
 use std::sync::Arc;
 
 use wakedisk_format::keys::{IndexKind, TenantIndex};
-use wakedisk_format::{DiskKey, DiskState, TenantName};
+use wakedisk_format::{DiskState, TenantName};
 use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::audit::AuditedKey;
