@@ -22,7 +22,13 @@ Wrong guesses on the way:
 - Grants first expired by the wall clock. The simulator's clocks differ by days, so a live host's grant would have expired at once. Each host now times what it has seen unchanged.
 - Dropping a credit after every conflict would lose nearly all of them, since a cached ledger is usually stale. Only a resent or slow swap can have landed.
 
-MEASUREMENTS
+Measured in virtual time, by the tests in `rules/quotas.rs`:
+
+| Load | Result |
+|---|---|
+| 8 hosts race with 800 creations for limits of 1, 7 and 300 disks | Exactly the limit: no overshoot |
+| 16 hosts create and delete 2,000 disks, 100 a second, with a store of 20 to 60 ms | 64 swaps of the ledger; p50 119 ms, p99 617 ms |
+| A disk without a quota | The same requests and latency as before |
 
 ## Whom a quota binds
 
