@@ -27,7 +27,7 @@ Measured in virtual time, by the tests in `rules/quotas.rs`:
 | Load | Result |
 |---|---|
 | 8 hosts race with 800 creations for limits of 1, 7 and 300 disks | Exactly the limit: no overshoot |
-| 16 hosts create and delete 2,000 disks, 100 a second, with a store of 20 to 60 ms | 64 swaps of the ledger; p50 119 ms, p99 617 ms |
+| 16 hosts create and delete 2,000 disks, 100 a second, with a store of 20 to 60 ms | 64 swaps of the ledger; a creation takes 119 ms (p50) and 617 ms (p99) |
 | A disk without a quota | The same requests and latency as before |
 
 ## Whom a quota binds

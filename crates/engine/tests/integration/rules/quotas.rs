@@ -271,3 +271,24 @@ async fn churn_of_a_large_account_rarely_swaps_its_ledger_and_reads_no_other_dis
     assert!(swap_count < DISK_COUNT / 10, "swap_count={swap_count}");
     assert_eq!((count_requests(Method::Get, "heads/a.old"), count_requests(Method::Get, "heads/b.")), (0, 0));
 }
+
+/// An account of over 1,000 disks is not counted before each refusal.
+#[tokio::test(start_paused = true)]
+async fn large_account_stops_at_its_limit_and_reuses_deleted_disks() {
+    const LIMIT: usize = 1200;
+    let hosts = start_hosts::<4>(&Cluster::default(), LIMIT as u64).await;
+    hosts.iter().for_each(|host| host.connection.set_latency(10..80));
+    let create_disks = async |indexes: std::ops::Range<usize>| {
+        let creations = indexes.clone().map(|index| create_disk(&hosts[index % 4], &format!("a.{index}")));
+        let results = indexes.zip(join_all(creations).await);
+        Vec::from_iter(results.filter(|(_, is_created)| *is_created).map(|(index, _)| index))
+    };
+    let created_indexes = create_disks(0..LIMIT + 100).await;
+    assert_eq!(created_indexes.len(), LIMIT);
+    assert_eq!(create_disks(2000..2020).await.len(), 0);
+    for index in &created_indexes[..5] {
+        hosts[0].delete_disk(&format!("a.{index}")).await;
+    }
+    sleep_seconds(2).await;
+    assert_eq!(create_disks(3000..3020).await.len(), 5);
+}
