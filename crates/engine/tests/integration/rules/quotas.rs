@@ -165,11 +165,11 @@ async fn deletion_that_a_count_has_seen_is_not_credited_again() {
     assert!(create_disk(&first, "a.0").await && create_disk(&first, "a.1").await);
     sleep_seconds(2).await;
     first.delete_disk("a.0").await;
-    let credit = first.hold_requests(Method::Put, LEDGER_KEY);
+    // A held PUT would not test this rule: `CreditOnlyOnce` drops the credit after a slow conflict.
+    first.process.pause();
     assert!(create_disk(&second, "a.2").await);
     sleep_seconds(2).await;
-    first.connection.clear_interceptor();
-    credit.open();
+    first.process.resume();
     sleep_seconds(5).await;
     assert!(!create_disk(&second, "a.3").await);
 }
