@@ -347,3 +347,27 @@ mod privileged {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn io_totals_survive_a_stop_and_an_upgrade_and_are_partial_after_a_crash() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    drop(client);
+    let get_totals = async || {
+        let export = host.client().get_disk_status(&attachment.disk).await.unwrap().export.unwrap();
+        export.attachment_io.map(|totals| (totals.written_bytes, totals.is_partial))
+    };
+    let expected = Some((DATA.len() as u64, false));
+    assert!(host.terminate().await.unwrap().success());
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    assert_eq!(get_totals().await, expected);
+    host.upgrade().await.unwrap();
+    assert_eq!(get_totals().await, expected);
+    host.kill();
+    host.restart().await.unwrap();
+    wait_until_resumed(&fixture, &attachment).await;
+    let totals = host.client().sleep_disk(&attachment.disk).await.unwrap().attachment_io.unwrap();
+    assert!(totals.is_partial, "{totals:?}");
+}
