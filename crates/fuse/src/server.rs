@@ -93,7 +93,9 @@ impl Server {
         let (session, shutdown) = (server.session.clone(), server.shutdown.clone());
         spawn_task(server.task.track_future(async move {
             let renewal = shutdown.run_until_cancelled(renew_leases(&mounts, &session));
-            let serve_and_stop = serve_requests(connection, file, &shutdown).map(|()| shutdown.cancel());
+            let scope = file.device.get_guest_scope();
+            let serve_and_stop =
+                scope.instrument(serve_requests(connection, file, &shutdown)).map(|()| shutdown.cancel());
             futures::join!(serve_and_stop, renewal);
         }));
         server.task.close();

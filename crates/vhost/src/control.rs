@@ -163,7 +163,8 @@ impl Controller {
             call: ring.call.clone().map(|call| call.0),
         };
         let stop = self.stop.child_token();
-        let task = self.queue_tasks.track_future(serve_queue(setup, stop.clone()));
+        let task = self.disk.device.get_guest_scope().instrument(serve_queue(setup, stop.clone()));
+        let task = self.queue_tasks.track_future(task);
         self.tasks.insert(index, (stop, self.spawner.spawn_task(task)));
         Ok(())
     }

@@ -92,7 +92,8 @@ impl Server {
         });
         let served_export = export.clone();
         let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
-            serve_connection(served_export.clone(), connection, shutdown)
+            let scope = served_export.disk.device.get_guest_scope();
+            scope.instrument(serve_connection(served_export.clone(), connection, shutdown))
         })?;
         Ok(Self { uri: format_socket_uri(URI_SCHEME, serial, listener.path()), export, listener })
     }
@@ -249,6 +250,7 @@ async fn serve_control_messages(
         let (export, stream, stop) = (export.clone(), socket.get_ref().clone(), shutdown.token.clone());
         let (result_sender, result) = oneshot::channel();
         std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
+            let _scope = export.disk.device.get_guest_scope().enter();
             let result = handle_burst(&export, &stream, &mut handler, &stop);
             // An error means that the connection is closing.
             let _ = result_sender.send(result.map(|()| handler));
