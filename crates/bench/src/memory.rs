@@ -1,6 +1,7 @@
 //! `bench memory`: a memory snapshot on a mappable file, with the system calls of Firecracker and without a guest.
 
 use std::fs::File;
+use std::io::{BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use crate::load::parse_aligned_size;
 use crate::report::Report;
 use crate::setup::{Setup, SetupArgs};
 
-/// The pages of one write of the first snapshot.
+/// The pages of one write of the first snapshot, and of one read of the verification.
 const BATCH_PAGE_COUNT: usize = 256;
 
 #[derive(Debug, Clone, clap::Args)]
@@ -70,17 +71,27 @@ fn map_file(path: &Path) -> Result<MmapMut> {
     Ok(unsafe { MmapOptions::new().map_copy(&File::open(path)?) }?)
 }
 
-/// Checks that each of `pages` has the data of its element of `write_numbers`.
-fn verify_pages(memory: &[u8], pages: impl IntoIterator<Item = usize>, write_numbers: &[u64]) -> Result<()> {
-    pages.into_iter().try_for_each(|page| {
-        let content = BlockContent::identify(0, page as u64, &memory[page * BLOCK_SIZE..][..BLOCK_SIZE]);
-        let expected = BlockContent::Written(write_numbers[page]);
-        ensure!(content == expected, "page {page} has {content:?} instead of {expected:?}");
-        Ok(())
-    })
+/// Checks that `data` starts with what `write_number` has put in `page`.
+fn verify_page(page: usize, data: &[u8], write_number: u64) -> Result<()> {
+    let content = BlockContent::identify(0, page as u64, &data[..BLOCK_SIZE]);
+    ensure!(
+        content == BlockContent::Written(write_number),
+        "page {page} has {content:?} instead of write {write_number}"
+    );
+    Ok(())
 }
 
-/// Writes each run of the ascending `pages` from `memory` to its place in the file.
+fn verify_file(path: &Path, write_numbers: &[u64]) -> Result<()> {
+    let (mut file, mut data) =
+        (BufReader::with_capacity(BATCH_PAGE_COUNT * BLOCK_SIZE, File::open(path)?), [0; BLOCK_SIZE]);
+    for (page, &write_number) in write_numbers.iter().enumerate() {
+        file.read_exact(&mut data)?;
+        verify_page(page, &data, write_number)?;
+    }
+    Ok(())
+}
+
+/// Writes each run of the ascending `pages` from `memory` to its offset in the file.
 fn write_snapshot(path: &Path, memory: &[u8], pages: &[usize]) -> Result<()> {
     let file = File::options().write(true).open(path)?;
     for run in pages.chunk_by(|page, next| page + 1 == *next) {
@@ -120,7 +131,8 @@ pub async fn run(args: MemoryArgs) -> Result<Report> {
         let mut memory = block_in_place(|| map_file(&path))?;
         block_in_place(|| touched_pages.iter().for_each(|page| _ = std::hint::black_box(memory[page * BLOCK_SIZE])));
         report.add_maximum(&format!("resumption_{number}_seconds"), start.elapsed().as_secs_f64());
-        block_in_place(|| verify_pages(&memory, touched_pages.iter().copied(), &write_numbers))?;
+        let verify_touched_page = |&page: &usize| verify_page(page, &memory[page * BLOCK_SIZE..], write_numbers[page]);
+        block_in_place(|| touched_pages.iter().try_for_each(verify_touched_page))?;
 
         let indexes = sample(&mut rand::rng(), touched_count, changed_count);
         let mut changed_pages = Vec::from_iter(indexes.iter().map(|index| touched_pages[index]));
@@ -146,7 +158,7 @@ pub async fn run(args: MemoryArgs) -> Result<Report> {
 
     let client = cluster.add_host(&[]).await?.client().clone();
     let path = client.wake_disk(&name, &request).await?.socket_path;
-    block_in_place(|| verify_pages(&map_file(&path)?, 0..page_count, &write_numbers))?;
+    block_in_place(|| verify_file(&path, &write_numbers))?;
     report.add_value("verified_block_count", page_count as f64);
     client.sleep_disk(&name).await?;
     setup.shut_down().await?;

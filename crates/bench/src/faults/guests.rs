@@ -20,7 +20,7 @@ use super::record::{Call, CallOutcome, DiskEntry, Entry, RecordStream, Request};
 use super::rollout::Rollout;
 use super::workload::{Connection, has_bulk_region};
 
-const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub const WAKE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FORCE_PROBABILITY: f64 = 0.05;
 /// No guest forces a wake in every third period, so that peers recover failed hosts by themselves.
 const FORCE_PERIOD: Duration = Duration::from_secs(30);
@@ -29,7 +29,7 @@ const SNAPSHOT_PROBABILITY: f64 = 0.06;
 /// How long a guest tries to reconnect to a host that was killed with its write journals, which must refuse it.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// How long after a graceful restart or a crash the socket must be served again. It exceeds any one store fault.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
+pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time within which every guest must commit and sleep its disk once the faults have stopped.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -162,7 +162,7 @@ impl Guests {
     }
 
     async fn connect(&self, disk: u32, session: &Session) -> Result<Connection> {
-        let client = Device::connect(&session.attachment).await?;
+        let client = Device::connect(&session.attachment, &self.host, &self.stream).await?;
         Ok(Connection {
             disk,
             epoch: session.epoch,
@@ -267,6 +267,7 @@ impl Guests {
                 return std::future::pending().await;
             } else if self.host.has_crashed(*incarnation) {
                 *incarnation = self.host.wait_until_running().await;
+                self.stream.add_count("file_crash");
                 continue;
             }
             // This request ends only with the restart, so the record allows a cut even if the session ends first.
@@ -284,8 +285,9 @@ impl Guests {
         let mut incarnation = self.host.wait_until_running().await;
         let upgrade_phase = self.host.get_upgrade_phase();
         let Ok(session) = self.wake_disk(disk, force).await else { return };
-        let report_error = |message: String, incarnation| {
-            let has_host_stopped = self.host.has_stopped_since(incarnation);
+        let report_error = |message: String, incarnation, is_crash_transparent: bool| {
+            let has_host_stopped = self.host.has_stopped_since(incarnation)
+                && !(is_crash_transparent && self.host.has_only_crashed_since(incarnation));
             // The previous release cannot re-attach a disk that a newer host has recovered.
             if !has_host_stopped && self.host.runs_previous_release(incarnation) {
                 return self.stream.add_count("error_on_previous_release");
@@ -294,7 +296,7 @@ impl Guests {
         };
         let mut connection = match self.connect(disk, &session).await {
             Ok(connection) => connection,
-            Err(error) => return report_error(format!("{error:#}"), incarnation),
+            Err(error) => return report_error(format!("{error:#}"), incarnation, false),
         };
         let protocol = session.attachment.protocol;
         let is_file = protocol == Protocol::File;
@@ -312,6 +314,9 @@ impl Guests {
                 result = self.record_restarts(disk, session.epoch, &mut incarnation), if is_file => result,
                 result = self.use_connection(&connection, end, stop) => result,
             };
+            if let Device::Vhost(device) = &connection.client {
+                incarnation = device.get_incarnation();
+            }
             let Err(error) = result else { break };
             let was_killed = self.host.was_killed(incarnation);
             let start_time = self.stream.get_time();
@@ -320,7 +325,7 @@ impl Guests {
             }
             match (self.args.request_deadline, connection.first_failure_duration.get()) {
                 (Some(deadline), Some(&duration)) if duration >= deadline => self.stream.add_count("missed_deadline"),
-                _ => report_error(error.to_string(), incarnation),
+                _ => report_error(error.to_string(), incarnation, protocol != Protocol::Nbd),
             }
             let has_host_stopped = self.host.has_stopped_since(incarnation);
             if connection.flush_as_zombie().await && was_killed {

@@ -163,6 +163,16 @@ impl SupervisedHost {
         self.crashed_incarnations.lock().contains(&(incarnation & !1))
     }
 
+    /// Returns whether the host has stopped since `incarnation`, and kept its write journals each time.
+    pub fn has_only_crashed_since(&self, incarnation: u64) -> bool {
+        let mut stopped_incarnations = (incarnation & !1..self.get_incarnation()).step_by(2);
+        stopped_incarnations.clone().next().is_some() && stopped_incarnations.all(|number| self.has_crashed(number))
+    }
+
+    pub fn has_journal(&self, attachment_id: &str) -> bool {
+        self.host.list_journals().iter().any(|path| path.file_stem().is_some_and(|stem| stem == attachment_id))
+    }
+
     pub fn has_suspended(&self, attachment_id: &str, incarnation: u64) -> bool {
         self.suspensions.lock().contains(&(attachment_id.to_owned(), incarnation & !1))
     }

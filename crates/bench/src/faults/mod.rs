@@ -18,6 +18,7 @@ mod store_faults;
 mod stray_host;
 #[cfg(test)]
 mod tests;
+mod vhost_relay;
 mod workload;
 mod zone_faults;
 
