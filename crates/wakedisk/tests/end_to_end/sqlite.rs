@@ -160,8 +160,11 @@ mod privileged {
             host.upgrade().await.unwrap();
             wait_for_commits(&writers, 5).await;
             assert!(host.terminate().await.unwrap().success());
-            host.restart().await.unwrap();
-            wait_for_commits(&writers, 5).await;
+            // The second and third of these kill the daemon.
+            for _ in 0..3 {
+                host.restart().await.unwrap();
+                wait_for_commits(&writers, 5).await;
+            }
 
             host.destroy().unwrap();
             wait_for_failures(&writers).await;

@@ -30,6 +30,13 @@ pub enum Transport {
     KernelNbd,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kernel {
+    Linux6_1,
+    /// Has KVM, and can resend FUSE requests. `prepare-kvm.sh` unpacks it.
+    Linux6_12,
+}
+
 pub struct Machine {
     process: Process,
     console: NamedTempFile,
@@ -80,7 +87,7 @@ impl Machine {
 
     /// Runs a scenario that starts its own wakedisk hosts, and checks that it passes. `programs` are further
     /// arguments of `pack-programs.sh`.
-    pub async fn run_host_scenario(kernel_arguments: &str, programs: &[&OsStr], qemu_args: &[&str]) {
+    pub async fn run_host_scenario(kernel_arguments: &str, programs: &[&OsStr], kernel: Kernel) {
         let archive = NamedTempFile::new().unwrap();
         let mut pack = Command::new(PACK_SCRIPT);
         assert!(
@@ -88,15 +95,22 @@ impl Machine {
         );
         let mut command = Command::new(BOOT_SCRIPT);
         let delay = HOST_SCENARIO_TIMEOUT.as_secs() - 60;
+        let modules = if kernel == Kernel::Linux6_12 { "kvm-modules" } else { "modules" };
         command.args([
-            &format!("{kernel_arguments} HOST_PROGRAMS=1 DIAGNOSTICS_DELAY={delay}"),
+            &format!("{kernel_arguments} MODULES={modules} HOST_PROGRAMS=1 DIAGNOSTICS_DELAY={delay}"),
             "-m",
             "3G",
             "-cpu",
             "max",
             "-drive",
         ]);
-        command.arg(format!("if=virtio,format=raw,file={}", archive.path().display())).args(qemu_args);
+        command.arg(format!("if=virtio,format=raw,file={}", archive.path().display()));
+        if kernel == Kernel::Linux6_12 {
+            let [kernel, initramfs] =
+                ["vmlinuz", "initramfs.cpio"].map(|name| format!("{REPOSITORY}/target/guest/kvm/{name}"));
+            // With two processors, QEMU 7.2 can crash a kernel that patches its own code, as KVM does for each new VM.
+            command.args(["-kernel", &kernel, "-initrd", &initramfs, "-smp", "1"]);
+        }
         let machine = Self::spawn(command);
         if let Err(error) = machine.process.wait_for_exit(HOST_SCENARIO_TIMEOUT).await {
             panic!("{error:#}:\n{}\n{}", machine.read_console(), machine.stop_and_describe());

@@ -13,7 +13,7 @@ use wakedisk_api::{Attachment, Protocol, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, Host};
 
-use crate::machine::{Machine, Transport};
+use crate::machine::{Kernel, Machine, Transport};
 
 const DISK_NAME: &str = "guest-disk";
 /// QEMU tries to reconnect at least twice in this time.
@@ -63,9 +63,16 @@ async fn check_restarts(transport: Transport) {
         host.restart().await.unwrap();
         guest.wait_for_commit(guest.get_commit_count() + 2).await;
     }
+    // Each SIGKILL meets another step of a commit.
+    for delay_ms in [0, 150, 400, 700] {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        host.restart().await.unwrap();
+        guest.wait_for_commit(guest.get_commit_count() + 2).await;
+    }
     assert!(!guest.read_console().contains("error"), "{}", guest.read_console());
 
-    // SIGKILL loses unflushed writes, so the guest must stay disconnected even when its disk is awake here again.
+    // Without its journal, the guest must stay disconnected even when its disk is awake here again.
+    host.power_off();
     host.restart().await.unwrap();
     let attachment = wake_disk(&host, transport, true).await;
     // The guest may yet print one commit whose last flush succeeded before the kill.
@@ -126,13 +133,13 @@ async fn kernel_nbd_client_keeps_its_commits_after_host_loss() {
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn nbd_guest_continues_after_sigterm_but_not_after_sigkill() {
+async fn nbd_guest_continues_after_sigterm_and_sigkill_unless_its_journal_is_lost() {
     check_restarts(Transport::QemuNbd).await;
 }
 
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
-async fn vhost_guest_continues_after_sigterm_but_not_after_sigkill() {
+async fn vhost_guest_continues_after_sigterm_and_sigkill_unless_its_journal_is_lost() {
     check_restarts(Transport::VhostUserBlk).await;
 }
 
@@ -160,7 +167,7 @@ async fn vhost_guest_sees_a_resize_and_frees_what_it_discards() {
 #[tokio::test]
 #[ignore = "needs the guest that prepare.sh builds"]
 async fn file_follows_the_life_cycle_of_its_disk() {
-    Machine::run_host_scenario("SCENARIO=file", &[], &[]).await;
+    Machine::run_host_scenario("SCENARIO=file", &[], Kernel::Linux6_1).await;
 }
 
 #[tokio::test]
@@ -170,7 +177,7 @@ async fn block_device_of_the_previous_release_is_refused_and_keeps_its_writes() 
     let path = directory.path().join("wakedisk-previous");
     let binary = std::env::var_os("WAKEDISK_PREVIOUS_BINARY").expect("WAKEDISK_PREVIOUS_BINARY names release 0.4.0");
     std::os::unix::fs::symlink(std::path::absolute(binary).unwrap(), &path).unwrap();
-    Machine::run_host_scenario("SCENARIO=previous-block-device", &[path.as_ref()], &[]).await;
+    Machine::run_host_scenario("SCENARIO=previous-block-device", &[path.as_ref()], Kernel::Linux6_1).await;
 }
 
 #[tokio::test]

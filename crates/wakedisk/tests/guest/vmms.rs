@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 
-use crate::machine::{Machine, REPOSITORY};
+use crate::machine::{Kernel, Machine, REPOSITORY};
 
 /// `scenario` may be followed by assignments of environment variables.
 async fn run_example(vmm: &str, variables: &[&str], scenario: &str) {
@@ -18,10 +18,8 @@ async fn run_example(vmm: &str, variables: &[&str], scenario: &str) {
     inputs
         .extend(["examples/microvms", "target/guest/initramfs.cpio"].map(|path| format!("{REPOSITORY}/{path}").into()));
     let inputs: Vec<_> = inputs.iter().map(OsString::as_os_str).collect();
-    let [kernel, initramfs] = ["vmlinuz", "initramfs.cpio"].map(|name| format!("{REPOSITORY}/target/guest/kvm/{name}"));
-    let arguments = format!("SCENARIO=example MODULES=kvm-modules VMM={vmm} EXAMPLE_SCENARIO={scenario}");
-    // With two processors, QEMU 7.2 can crash a kernel that patches its own code, as KVM does for each new VM.
-    Machine::run_host_scenario(&arguments, &inputs, &["-kernel", &kernel, "-initrd", &initramfs, "-smp", "1"]).await;
+    let arguments = format!("SCENARIO=example VMM={vmm} EXAMPLE_SCENARIO={scenario}");
+    Machine::run_host_scenario(&arguments, &inputs, Kernel::Linux6_12).await;
 }
 
 /// Defines the tests `VMM::NAME` for each scenario.

@@ -51,7 +51,7 @@ umount /mnt
 losetup -d /dev/loop0
 wakedisk sleep disk
 
-echo '# After SIGKILL, a request in flight fails, the file is removed, and every completed write is durable'
+echo '# After SIGKILL, this kernel fails a request in flight. The file is removed, and every completed write is durable'
 file=$(wake_file disk)
 write_unflushed "$file"
 kill -STOP "$store_pid"

@@ -1,5 +1,8 @@
 //! An open file while the daemon or its mount service is replaced, stopped or killed.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rustix::process::{Pid, Signal, kill_process};
 use wakedisk_dev_cluster::Host;
 use wakedisk_dev_store::{Fault, FaultKind};
@@ -17,6 +20,24 @@ async fn kill_mount_service(host: &Host) {
     let pid = children.trim().parse().unwrap();
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
     wait_until("the exit of the service", async || fs::read_link(format!("/proc/{pid}/exe")).is_err()).await;
+}
+
+/// Kills the mount service, whichever process has started it, and waits until its replacement holds the host's file.
+async fn replace_mount_service(host: &Host) {
+    let directory = host.get_socket_directory().join("files");
+    let find_holder = || {
+        fs::read_dir("/proc").unwrap().flatten().find_map(|entry| {
+            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            command_line.ends_with(&format!("mount-service\0--directory\0{}\0", directory.display())).then_some(())?;
+            let mut targets =
+                fs::read_dir(entry.path().join("fd")).ok()?.flatten().flat_map(|entry| entry.path().read_link());
+            targets.find(|target| target == Path::new("/dev/fuse"))?;
+            Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
+        })
+    };
+    let pid = find_holder().unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    wait_until("the next service", async || find_holder().is_some_and(|next_pid| next_pid != pid)).await;
 }
 
 #[tokio::test]
@@ -42,6 +63,64 @@ async fn open_file_continues_through_upgrades_and_restarts() {
         host.client().sleep_disk(&name).await.unwrap();
         assert!(awake_file.is_removed());
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_and_page_faults_continue_through_kills() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, request) = (fixture.get_host(0), WakeRequest { mappable: true, ..build_request(true) });
+    let awake_file = AwakeFile::wake(&fixture, 0, "disk", &request).await;
+    let (file, is_stopped) = (awake_file.write_unflushed(), AtomicBool::new(false));
+    let runtime = tokio::runtime::Handle::current();
+    let run_program = |index: u64| {
+        let offset = (index + 1) << 20;
+        for value in (1..=u8::MAX).cycle().take_while(|_| !is_stopped.load(Relaxed)) {
+            let file = awake_file.open();
+            file.write_all_at(&[value; DATA.len()], offset).unwrap();
+            assert_eq!(read_data(&file, offset), [value; DATA.len()]);
+            if index == 0 {
+                // SAFETY: only this thread writes to the range, and not while it is mapped.
+                let memory = unsafe { memmap2::MmapOptions::new().offset(offset).len(1).map_copy(&file) };
+                assert_eq!(memory.unwrap()[0], value);
+            } else if index == 1 && value == 1 {
+                file.sync_data().unwrap();
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|index| drop(scope.spawn(move || run_program(index))));
+        let kill_repeatedly = scope.spawn(|| {
+            runtime.block_on(async {
+                for round in 0..10 {
+                    if round == 5 {
+                        replace_mount_service(&host).await;
+                    }
+                    host.restart().await.unwrap();
+                    assert_eq!(read_data(&file, 0), DATA);
+                }
+            })
+        });
+        let result = kill_repeatedly.join();
+        is_stopped.store(true, Relaxed);
+        result.unwrap();
+    });
+    assert_eq!(host.client().sleep_disk("disk").await.unwrap_err().kind, ErrorKind::Busy);
+    drop(file);
+    host.client().sleep_disk("disk").await.unwrap();
+    assert!(awake_file.is_removed());
+}
+
+#[tokio::test]
+async fn waiting_requests_fail_if_the_journal_is_lost() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, awake_file) = (fixture.get_host(0), AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await);
+    let file = awake_file.write_unflushed();
+    host.kill();
+    let writer = std::thread::spawn(move || assert_requests_fail(&file));
+    host.list_journals().into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    host.restart().await.unwrap();
+    writer.join().unwrap();
+    awake_file.wait_until_removed().await;
 }
 
 #[tokio::test]
