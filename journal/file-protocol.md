@@ -49,15 +49,31 @@ by reading, and only the last was built:
 | A mount service | Chosen: one mechanism with and without systemd |
 
 The service takes only a name from its client, and mounts in its own directory. With a path, a compromised daemon could mount over
-`/etc/passwd`. It holds a connection only from `Keep` to the next `Open`. So a crash fails every request through the kernel alone,
-and a restart of the service does not affect a served file. The client's connection to the service is the lease of the mount, and moves
-with it in an upgrade; its end removes the mount. To resume guests after a crash, the service would keep its descriptor at `Open`, and the
-next server would send `FUSE_NOTIFY_RESEND`.
+`/etc/passwd`. A restart of the service does not affect a served file. The client's connection to the service is the lease of the mount, and moves
+with it in an upgrade.
+
+### Crashes
+
+The first service held a connection only during a graceful restart, so that the kernel alone failed a crashed daemon's requests. To resume guests,
+it now holds every connection from the mount on, and the next server sends `FUSE_NOTIFY_RESEND`. A stop and a crash are then the same event: the
+lease ends, and the file waits 10 minutes for a server. A refusal removes the file, which closes the last descriptor and fails its requests.
+
+- **The number of opens must survive,** or a `sleep` after a crash would succeed under a running VMM. It is in a memfd that the service also holds.
+- **`OPEN` and `RELEASE` are not idempotent.** One task reads, counts and answers them, so at most one is counted and unanswered. The memfd
+  has that request's id beside the count, in the same write.
+- **Before Linux 6.9,** a request that a dead server has read can only be aborted. The memfd says whether `FUSE_INIT` offered resending, and whether a server
+  was running. With only the second, the service drops the connection at once. Copying each request to shared memory first would work on any
+  kernel, but was not tried.
+- **The service does not send the notification itself.** A lease can also end while a server runs, and a repeated write could then overtake a later one.
+- **A restarted service has no connections.** Each server notices the end of its lease, and passes its connection again. Otherwise installing a new
+  release would silently have ended the protection of every running guest.
+- **A kill can fail the one request whose data the kernel is copying,** if that takes a page fault: `get_user_pages` gives up in a dying process. We found this by
+  reading, and made the request buffer resident.
 
 ### A library or not
 
 `fuser` 0.23 always waits for `FUSE_INIT`, so it cannot continue another process's connection. The server decodes ten opcodes itself. Its
-whole state is the number of opens, since unread requests stay in the kernel.
+state is little more than the number of opens, since unread requests stay in the kernel.
 
 ### What ends an open file
 
@@ -108,8 +124,6 @@ files occupied all its 512 threads, so the benchmark could not open the new host
   6.1 guest: the kernel extends the size only after a write of at least one byte.
 - **Ignoring `O_TRUNC`, as a block device does, is wrong for a regular file.** `cp` and `qemu-img` then take the file for zeros, and skip
   their holes. A truncation fails instead.
-- **The first version passed the connection to the service before the disk was suspended.** A SIGKILL during a store outage would then have
-  left the guest waiting for ten minutes, for a resumption that could not come. It now does so just before the resume record is written.
 - **The mount point is a socket's inode.** On an empty regular file, a root VMM that does not see the mount would have written to that.
 - **`close` returns before the server sees `RELEASE`,** and the kernel tears an `io_uring` or a loop device down later still. A sleep
   therefore waits 1 s before it reports `busy`.

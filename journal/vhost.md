@@ -59,12 +59,34 @@ several cores, which one NBD connection cannot; that was not measured.
 Data passes through a buffer of the server, which costs one more copy. Reading straight into guest memory would let the
 guest alter bytes while their checksum is verified, and show it the leftovers of a failed cache lookup.
 
-## Reconnection without in-flight tracking
+## Reconnection
 
-A guest is never reconnected after a crash, and a graceful stop drains every queue before it closes the socket. So the
-used index in guest memory equals the number of requests taken, and a queue resumes there, whatever base the VMM sends.
-No shared in-flight region is needed. Every control message that changes a queue drains and restarts it, which leaves
+A graceful stop drains every queue before it closes the socket, so the used index in guest memory equals the number of requests taken.
+A queue resumes there, whatever base the VMM sends. Every control message that changes a queue drains and restarts it, which leaves
 the data path without locks for inline requests.
+
+After a crash that index is not enough. Reads overtake a flush, so resuming there would skip the flush and complete a read twice, and the
+guest may have overwritten the flush's slot of the available ring.
+
+| Option | Result |
+|---|---|
+| Publish completions in order | Needs no state, but every read waits for the flush before it: 50 ms on the standard store |
+| A table in the daemon's own tmpfs | Works with any VMM. But nothing tells the next daemon that the guest reset the device meanwhile, and a wrong guess executes a stale write |
+| `VHOST_USER_PROTOCOL_F_INFLIGHT_SHMFD` | Chosen. The VMM keeps the table, and discards it with the device's state |
+
+The specification suggests a layout with a flag, a counter and a list for each descriptor, and a copy of the used index, all updated for every
+request. The layout is the server's own, and ours is one word for each descriptor:
+
+- A request that completes inline is never entered. If the server dies first, it is the next one in the available ring.
+- Completion stores the ring's current index in the word, advances the ring, and clears the word. After a crash, the request is
+  in flight if and only if the ring still has that index. That replaces the specification's list of the last batch.
+- Zeros are a valid table, so there is no initialization that a crash could interrupt.
+
+`virtio_queue` builds a descriptor chain only from an available ring. The recovered heads therefore go into a private ring, in a region appended to
+a copy of the memory map, instead of through a second parser of chains.
+
+libblkio negotiates no region, and nor did any connection that an upgrade took over from 0.4.0. A fresh region says nothing about such a ring,
+so the refusal cannot be left to the next server. While its used ring may have a gap, the queue marks the write journal as unresumable.
 
 ## Traps
 
