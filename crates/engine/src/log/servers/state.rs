@@ -23,6 +23,9 @@ const MAX_SMALL_BYTES_IN_FLIGHT: usize = 4 << 20;
 const MAX_LARGE_BATCHES_IN_FLIGHT: usize = 2;
 /// A batch costs six system calls, so this bounds the CPU time of a busy host, whose records then share batches.
 const PIPELINED_BATCHES_PER_SECOND: f64 = 4000.0;
+/// Spreads the batches over a long round trip. Sent in a burst, they would fill the limit above, and since their answers then
+/// arrive in a burst too, no record would be sent during the rest of each round trip.
+const PIPELINED_BATCHES_PER_ROUND_TRIP: f64 = 12.0;
 const MAX_PIPELINED_BURST: f64 = 4.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +56,7 @@ pub(super) struct PendingRequest {
     pub first_sent_at: Duration,
     /// Its records are queued for the main bucket too.
     pub is_overdue: bool,
+    added_at: Instant,
     kind: RequestKind,
     group_number: u32,
     success_count: usize,
@@ -172,6 +176,7 @@ impl ServerState {
             batch,
             first_sent_at,
             is_overdue: false,
+            added_at: Instant::now(),
             kind,
             group_number,
             success_count: 0,
@@ -195,6 +200,10 @@ impl ServerState {
         if request.success_count >= SERVER_WRITE_QUORUM {
             request.batch.iter().for_each(|(batch_number, _)| group.record_durable(*batch_number));
             group.record_quorum();
+            if request.kind == RequestKind::SmallBatch {
+                let rate = PIPELINED_BATCHES_PER_ROUND_TRIP / request.added_at.elapsed().as_secs_f64();
+                self.pipelining_budget.0.set_rate(rate.min(PIPELINED_BATCHES_PER_SECOND));
+            }
             Some(Outcome::Durable(self.requests.swap_remove(index)))
         } else if request.success_count + request.unanswered_count < SERVER_WRITE_QUORUM {
             Some(Outcome::Failed(self.requests.swap_remove(index)))

@@ -85,6 +85,26 @@ async fn acknowledges_a_flush_with_the_second_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn spreads_its_batches_over_a_long_round_trip() {
+    const ROUND_TRIP_MILLISECONDS: u32 = 40;
+    let scenario = start_scenario().await;
+    let (round_trip, start) = (u64::from(ROUND_TRIP_MILLISECONDS), tokio::time::Instant::now());
+    let connections = &scenario.holder.server_connections.0;
+    connections.iter().for_each(|connection| connection.set_latency(round_trip..round_trip + 1));
+    let run_flush = async |index: u32| {
+        let scheduled_at = start + Duration::from_millis(index.into());
+        tokio::time::sleep_until(scheduled_at).await;
+        scenario.disk.write(0, vec![1 + u8::from(index.is_multiple_of(2)); BLOCK_SIZE].into()).await.unwrap();
+        scenario.disk.flush().await.unwrap();
+        scheduled_at.elapsed()
+    };
+    let latencies = futures::future::join_all((0..20 * ROUND_TRIP_MILLISECONDS).map(run_flush)).await;
+    let settled = &latencies[latencies.len() / 2..];
+    let max_wait = *settled.iter().max().unwrap() - Duration::from_millis(round_trip);
+    assert!(max_wait < Duration::from_millis(round_trip / 4), "a record waited {max_wait:?} for its batch");
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_urls_of_one_server_never_form_a_quorum() {
     let mut scenario = start_scenario().await;
     let server = scenario.get_server(0).clone();
