@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "directory",
         type=Path,
-        help="a new directory on the drive under test, for up to 14 GiB; it is deleted afterwards",
+        help="a new directory on the drive under test, for up to 23 GiB; it is deleted afterwards",
     )
     add("--rounds", type=int, default=3, help="default: 3")
     add(

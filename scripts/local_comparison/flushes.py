@@ -47,7 +47,7 @@ class FlushComparison:
             # A new cluster each time, so that no checkpoint runs beside another system.
             directory = self.workspace.directory / "run"
             shutil.rmtree(directory, ignore_errors=True)
-            flags = ["--log-servers=3", "--log-server-capacity=1G", "--fast-verify"]
+            flags = ["--log-servers=3", "--log-server-capacity=4G", "--fast-verify"]
             return [
                 *flags,
                 f"--disks={case.disk_count}",
