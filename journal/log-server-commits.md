@@ -9,6 +9,8 @@ committer's task, and 29% of its CPU time on wakeups.
 Unless stated, figures are from an otherwise idle VM with 32 cores, `bench flush` with writes of 16 KiB over NBD, three servers on
 loopback that share one virtual disk, and runs of 2 to 14 s. N is nbdkit's file plugin on that disk. Pairs are p50 / p99 in ms.
 
+[guest-executor.md](guest-executor.md) has the later changes: no hand-offs between threads, polling, and one connection instead of two.
+
 ## Roofline
 
 | Serial flush | ms |
