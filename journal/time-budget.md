@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[flush-time-budget.md](flush-time-budget.md) follows a single flush through one host.
+
 **Questions that one machine cannot answer.**
 
 1. Does the target hold all at once: 125 hosts of 800 awake disks, 500,000 flushes/s, 2 million disks, 1,000 lifetimes/s and GC, while a
