@@ -92,7 +92,7 @@ impl DeviceFile {
             },
             Operation::Init { is_supported: true, max_readahead, flags, can_resend } => {
                 self.update_status(|status| status.state.can_resend = can_resend);
-                let max_readahead = if self.options.is_mappable { std::env::var("FUSE_READAHEAD").map_or(MAPPABLE_READAHEAD_SIZE, |text| text.parse().unwrap()) } else { max_readahead };
+                let max_readahead = if self.options.is_mappable { MAPPABLE_READAHEAD_SIZE } else { max_readahead };
                 Ok(encode_init_reply(max_readahead, flags))
             }
             Operation::Init { .. } => Err(Errno::PROTO),

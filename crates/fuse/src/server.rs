@@ -27,12 +27,6 @@ use crate::protocol::{MAX_IN_FLIGHT_COUNT, MAX_REQUEST_SIZE, MAX_TRANSFER_SIZE, 
 const MAX_REQUESTS_PER_POLL: usize = 128;
 const LEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-static MAX_READERS: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("FUSE_READERS").map_or(0, |text| text.parse().unwrap()));
-
-static POLL: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("FUSE_POLL").map_or(0, |text| text.parse().unwrap())));
-
 thread_local! {
     /// Not zeros, so that its pages are resident: a page fault in a process that is being killed fails the request.
     static REQUEST_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![1; MAX_REQUEST_SIZE]);
@@ -197,9 +191,6 @@ struct InFlight {
     requests: InFlightRequests<usize>,
     byte_count: usize,
     budget: MemoryBudget,
-    readers: Arc<()>,
-    idle_since: Option<std::time::Instant>,
-    is_polling: bool,
 }
 
 impl InFlight {
@@ -238,7 +229,7 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
             readiness = connection.wait_for_requests(), if has_capacity => readiness,
         };
         match readiness.map(|mut readiness| readiness.try_io(|_| receive_batch(&connection, &file, &mut in_flight))) {
-            Ok(Err(_would_block)) => in_flight.idle_since = Some(std::time::Instant::now()),
+            Ok(Err(_would_block)) => {}
             Ok(Ok(Ok(()))) => tokio::task::yield_now().await,
             Ok(Ok(Err(error))) | Err(error) => {
                 if Errno::from_io_error(&error) != Some(Errno::NODEV) {
@@ -254,48 +245,10 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
 }
 
 /// Starts requests while `in_flight` has capacity. Fails with `WouldBlock` if no further one is queued.
-fn receive_batch(connection: &Arc<Connection>, file: &Arc<DeviceFile>, in_flight: &mut InFlight) -> io::Result<()> {
+fn receive_batch(connection: &Arc<Connection>, file: &DeviceFile, in_flight: &mut InFlight) -> io::Result<()> {
     REQUEST_BUFFER.with_borrow_mut(|buffer| {
-        for index in 0..MAX_REQUESTS_PER_POLL {
-            if index == 8 && Arc::strong_count(&in_flight.readers) <= *MAX_READERS {
-                let (connection, file, slot) = (connection.clone(), file.clone(), in_flight.readers.clone());
-                in_flight.byte_count += MAX_TRANSFER_SIZE;
-                let task = spawn_task(async move {
-                    let _slot = slot;
-                    loop {
-                        let result = REQUEST_BUFFER.with_borrow_mut(|buffer| {
-                            for _ in 0..MAX_REQUESTS_PER_POLL {
-                                let request = decode_request(connection.read_request(buffer).ok()?)?;
-                                let unique = request.unique;
-                                if let Some(pending) = file.start_operation(request, |result| connection.send_reply(unique, result)) {
-                                    return Some(Some((unique, pending)));
-                                }
-                            }
-                            Some(None)
-                        });
-                        match result {
-                            None => return,
-                            Some(None) => tokio::task::yield_now().await,
-                            Some(Some((unique, pending))) => {
-                                return connection.send_reply(unique, pending.reply.await.as_deref().map_err(|error| *error));
-                            }
-                        }
-                    }
-                });
-                in_flight.requests.push(task.map(|_| MAX_TRANSFER_SIZE).boxed());
-            }
-            if let Some(since) = in_flight.idle_since.take() {
-                in_flight.is_polling = since.elapsed() < *POLL;
-            }
-            let mut start = None;
-            let length = loop {
-                match connection.read_request(buffer) {
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock && in_flight.is_polling && in_flight.requests.len() < Arc::strong_count(&in_flight.readers)
-                        && start.get_or_insert_with(std::time::Instant::now).elapsed() < *POLL => {}
-                    result => break result?.len(),
-                }
-            };
-            let request = decode_request(&buffer[..length]).ok_or(io::ErrorKind::InvalidData)?;
+        for _ in 0..MAX_REQUESTS_PER_POLL {
+            let request = decode_request(connection.read_request(buffer)?).ok_or(io::ErrorKind::InvalidData)?;
             let unique = request.unique;
             if let Some(pending) = file.start_operation(request, |result| connection.send_reply(unique, result)) {
                 in_flight.add_request(connection.clone(), unique, pending);
