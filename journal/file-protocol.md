@@ -104,8 +104,7 @@ A write and its flush ran 15.1–16.9 times per second over NBD, and 17.2–18.9
 depth 1, and 556–698 at depth 32.
 
 - **Synchronous calls at depth 1,** as Firecracker's `Sync` engine makes them, reached 1.3 to 2.6 times NBD's rate.
-- **At depth 32,** `io_uring` with `O_DIRECT` reached 0.66–0.75 times for reads, and 0.75–1.05 times for writes. The server makes two system
-  calls per request, and `/dev/fuse` cannot batch them. That is a guess at the cause: nothing was profiled or tuned.
+- **At depth 32,** `io_uring` with `O_DIRECT` reached 0.66–0.75 times for reads, and 0.75–1.05 times for writes. [The cause](#why-depth-32-misses) is below.
 - **`io_uring` without `O_DIRECT`** wrote at 0.26–0.32 times NBD's rate. We guessed that the kernel serializes such writes, which would
   limit write-through to 19 IOPS. It does not: that gave 627–629 at depth 32.
 - **Overlapping flushes miss the target.** The kernel passes a file's `fsync` calls to the server one at a time. In one run of
@@ -114,6 +113,33 @@ depth 1, and 556–698 at depth 32.
 
 The first client of `bench --protocol file` used Tokio's shared blocking pool. Under an open-loop load, the requests to a paused host's
 files occupied all its 512 threads, so the benchmark could not open the new host's file and hung. Each file now has its own pool.
+
+### Why depth 32 misses
+
+A release build, again on a busy machine, with CPU time per cached 4 KiB read from the least disturbed run:
+
+| | Rate, 1,000 IOPS | Daemon, µs | Client, µs |
+|---|---|---|---|
+| NBD | 136 | 3.8 | 3.8 |
+| File, `io_uring` with `O_DIRECT` | 87 | 8.0 | 5.7 |
+
+One task serves a file, so 8.0 µs bound it at 125,000 IOPS, or 0.92 times NBD's rate if it never waited. We had guessed that two system calls per request were the cause,
+but their entry is 1% of the profile. NBD sends many replies with one write and one wakeup. FUSE ends each request separately: the reply takes 26% of the samples, two fifths of that
+to wake the client, which then preempts the server for another 28%. Reading the request takes 6%. Batching the system calls would therefore gain almost nothing.
+
+Writes through `io_uring` without `O_DIRECT` are bound by the client, which spends 21–44 µs on each, against 7–20 µs with `O_DIRECT`. No change of the server reaches NBD's rate there.
+
+The commit "Try further readers of a file, polling and other readahead sizes" has two remedies. At a load average of 165, in two runs of 1 s each, `O_DIRECT` reached these multiples of NBD's rate:
+
+| Variant | Reads | Writes |
+|---|---|---|
+| One reader | 0.24, 0.79 | 0.58, 0.73 |
+| Polling for 100 µs | 0.58, 0.57 | 0.28, 0.39 |
+| One more reader during a backlog | 1.42, 0.66 | 0.82, 1.09 |
+| Three more | 0.76, 0.99 | 1.03, 1.06 |
+
+NBD's own rate varied twofold between these runs, so they only suggest that further readers reach the target, with more CPU. They were not kept: with several readers, more than one `OPEN` can be
+unanswered in a [crash](#crashes), and a wrong count of opens lets a `sleep` succeed under a running VMM. That needs solving first, and a run on an idle machine. FUSE over `io_uring` is disabled by default, and was not tried.
 
 ## Traps and wrong guesses
 
