@@ -50,12 +50,12 @@ impl Recoverer {
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
         tracing::trace!(log = %log_id, disk = %stored.key.name, "joined the takeover");
-        self.start_preload(Class::Prefetch, stored.head.clone());
+        self.start_preload(Class::Prefetch, &stored.head, stored.head.manifest.clone());
         // These reads are due within a few round trips, but on a host without log servers they would delay commits.
         let class = if self.config.log_servers.is_empty() { Class::Prefetch } else { Class::DemandRead };
         let preload_manifest = |manifest: ManifestRef| {
             if !manifest.runs.is_empty() {
-                self.start_preload(class, Head { manifest, ..stored.head.clone() });
+                self.start_preload(class, &stored.head, manifest);
             }
         };
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
@@ -101,8 +101,8 @@ impl Recoverer {
     }
 
     /// The first read or checkpoint after the release needs the runs of `head`, and a guest starts with chunk 0.
-    fn start_preload(&self, class: Class, head: Head) {
-        let (packs, manifest) = (self.packs.clone(), Manifest::new(head.manifest.clone()));
+    fn start_preload(&self, class: Class, head: &Head, manifest: ManifestRef) {
+        let (packs, head, manifest) = (self.packs.clone(), head.clone(), Manifest::new(manifest));
         let requester = Requester { class, owner: head.id.into() };
         self.supervisor.spawn_task("disk", async move {
             let mut views = [ChunkView::new(0, BlockMask::MAX)];

@@ -233,4 +233,5 @@ pub struct MovedHeadFields {
     incarnation: u32,
     etag: String,
     pub object: Vec<u8>,
+    keys: Vec<(String, usize, Vec<u8>)>,
 }
