@@ -352,9 +352,11 @@ mod tests {
         let world = World::new(0);
         let host = start_stalled_host(&world).await;
         assert_eq!(collect_garbage_during_faults(&world, &host).await.unwrap().error_count, 1);
+        host.get_engine().create_disk(&"damaged".parse().unwrap(), 1 << 20).await.unwrap();
+        let intact_head = world.store.get_object("heads/damaged/00000000");
         world.store.set_object("heads/damaged/00000000", Some("damaged".into()));
         collect_garbage_during_faults(&world, &host).await.unwrap_err();
-        world.store.set_object("heads/damaged/00000000", None);
+        world.store.set_object("heads/damaged/00000000", intact_head);
         world.faults_stopped.cancel();
         let error = collect_garbage_during_faults(&world, &host).await.unwrap_err().to_string();
         assert!(error.contains("its head was not swapped"), "error={error}");
