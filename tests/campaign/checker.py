@@ -38,6 +38,18 @@ UNEXPECTED_OUTCOMES = (
 )
 # The host keeps answering its peers, so none may take it over.
 HARMLESS_FAULTS = ("upgrade_plain", "restart", "busy_fsck", "manual_gc", "cache_delete", "cache_corrupt")
+# A fault whose kind contains one of these can keep a host from answering a request.
+UNRESPONSIVE_FAULT_WORDS = (
+    "pause",
+    "upgrade",
+    "seal",
+    "zombie",
+    "restart",
+    "kill",
+    "crash",
+    "zone_lost",
+    "in_takeover",
+)
 HOST_STORE_FAULTS = (
     "selective_cutoff",
     "lost_responses",
@@ -103,6 +115,11 @@ def describe_difference(expected, actual, first_sector=0):
     pairs = zip(memoryview(expected).cast("I"), memoryview(actual).cast("I"))
     differences = [(first_sector + index, *pair) for index, pair in enumerate(pairs) if pair[0] != pair[1]]
     return f"{len(differences)} sectors differ, first (sector, expected, actual)={differences[:1]}"
+
+
+def is_resumable_fault(fault: dict) -> bool:
+    """Returns whether the guests that fault disconnects must continue."""
+    return fault["kind"].startswith("restart") or bool(fault.get("keeps_journals"))
 
 
 class Session:
@@ -181,11 +198,10 @@ class Checker:
                 return True
         return False
 
-    def is_killed(self, session, time, needs_machine_loss=False):
-        """Returns whether session's process was killed by time, so that a termination then is that of a later one."""
+    def is_journal_lost(self, session, time):
+        """Returns whether session's process was killed by time, and its write journal was removed or damaged."""
         return any(
-            fault["kind"] in ("kill", "host_and_zone_lost")
-            and (not needs_machine_loss or fault.get("is_machine_lost", True))
+            fault.get("keeps_journals") is False
             and fault["host"] == session.host
             and session.wake["end"] < fault["start"] < time
             for fault in self.by_type["fault"]
@@ -215,7 +231,7 @@ class Checker:
             and session.wake["end"] < event["start"]
             and event["end"] <= time
             and not self.may_be_taken_over(session, event["start"], event["start"])
-            and not self.is_killed(session, event["start"])
+            and not self.is_journal_lost(session, event["start"])
         ]
         return max([session.count_flushed_writes(time), *counts])
 
@@ -498,7 +514,7 @@ class Checker:
             )
 
     def check_reports(self):
-        """Checks stall reasons, limits and deadlines, and that no guest reconnects after the loss of its machine."""
+        """Checks stall reasons, limits and deadlines, and that no guest continues without its write journal."""
         sessions = {session.wake["attachment"]: session for session in self.sessions.values()}
         limits = {
             call["body"]["id"]: call["body"]["request"]["limits"]["iops"]
@@ -524,11 +540,7 @@ class Checker:
             if (
                 is_timed
                 and call["outcome"] == "client_timeout"
-                and not any(
-                    word in fault["kind"]
-                    for fault in faults
-                    for word in ("pause", "upgrade", "seal", "zombie", "restart", "kill", "zone_lost", "in_takeover")
-                )
+                and not any(word in fault["kind"] for fault in faults for word in UNRESPONSIVE_FAULT_WORDS)
             ):
                 self.add_violation(
                     "deadline_exceeded",
@@ -571,8 +583,8 @@ class Checker:
         ]
         for event in reconnections:
             session = self.sessions[event["session"]]
-            if self.is_killed(session, event["end"] - 0.5, needs_machine_loss=True):
-                self.add_violation("reconnected_after_crash", json.dumps(event))
+            if self.is_journal_lost(session, event["end"] - 0.5):
+                self.add_violation("continued_without_journal", json.dumps(event))
 
     def check_refusals(self):
         """A restore, or a wake without force on another host, must be refused while nothing has released the disk."""
@@ -916,11 +928,11 @@ class Checker:
                         )
 
     def is_file_revoked(self, session, time):
-        """Returns whether a crash or a drain may have ended a file by time. A graceful restart must not."""
+        """Returns whether a kill or a drain may have ended a file by time. A restart with its journal must not."""
         events = [
             fault
             for fault in self.by_type["fault"]
-            if fault.get("is_disconnecting") and fault["kind"] != "drain" and not fault["kind"].startswith("restart")
+            if fault.get("is_disconnecting") and fault["kind"] != "drain" and not is_resumable_fault(fault)
         ]
         events += [event for event in self.by_type["termination"] if event["exit_status"] not in (0, 1)]
         # A plain drain ends only a file that is not open.
@@ -1134,19 +1146,15 @@ class Checker:
         self.observe_version(version, build_image(event["runs"]), label)
 
     def check_resumptions(self):
-        """A guest that a graceful restart disconnected must reconnect, unless a request changed its disk meanwhile."""
-        for fault in self.by_type["fault"]:
-            for event in self.by_type["disconnect"] if fault["kind"].startswith("restart") else []:
+        """After a restart, or a crash with intact journals, a guest must reconnect unless a request ended its attachment."""
+        for fault in filter(is_resumable_fault, self.by_type["fault"]):
+            for event in self.by_type["disconnect"]:
                 session, deadline = self.sessions[event["session"]], fault["end"] + RECONNECT_TIMEOUT
                 if session.host != fault["host"] or not fault["start"] <= event["end"] <= fault["end"]:
                     continue
                 is_resumed = any(
                     other["session"] == session.id and other["end"] > event["end"]
                     for other in self.by_type["reconnect"]
-                )
-                is_changed = any(
-                    call["operation"] in ("wake", "sleep", "resize") and session.wake["end"] < call["start"] < deadline
-                    for call in self.calls[session.disk]
                 )
                 is_abandoned = any(
                     request["result"] == "abandoned" and request["end"] < deadline for request in session.requests
@@ -1158,18 +1166,41 @@ class Checker:
                     and other["end"] > fault["end"] - 1
                     for other in self.by_type["fault"]
                 )
-                self.counts["resumed_guests"] += is_resumed
-                if not (
-                    is_resumed
-                    or is_changed
-                    or is_abandoned
-                    or is_interrupted
-                    or self.explain_failure(session, fault["start"], True)
-                ):
+                self.counts[f"guests resumed after {fault['kind']}"] += is_resumed
+                if not (is_resumed or is_abandoned or is_interrupted or self.explain_refusal(session, deadline)):
                     self.add_violation(
                         "not_resumed",
-                        f"session={session.id} on {session.host} after the restart at time={fault['start']}",
+                        f"session={session.id} on {session.host} after {fault['kind']} at time={fault['start']}",
                     )
+        sessions = {session.wake["attachment"]: session for session in self.sessions.values()}
+        for event in (event for event in self.by_type["refusal"] if event["attachment"] in sessions):
+            cause = self.explain_refusal(sessions[event["attachment"]], event["end"])
+            self.counts[f"refused resumptions: {cause}"] += 1
+            if not cause:
+                self.add_violation("unexplained_refusal", json.dumps(event))
+
+    def explain_refusal(self, session, time):
+        """Returns the documented cause for which no process may resume session's guest at time, or None."""
+        if self.is_journal_lost(session, time):
+            return "lost_journal"
+        for event in self.by_type["drain"] + self.by_type["fault"]:
+            if event["host"] == session.host and event["start"] < time and event["end"] > session.wake["start"]:
+                if event["type"] == "drain":
+                    return "drain"
+                # Neither process has a journal of a disk that is between them, and 0.4.0 has none at all.
+                if event["kind"].startswith("upgrade_kill") or (
+                    event["kind"] == "kill_in_restart" and self.configuration.get("upgrade")
+                ):
+                    return event["kind"]
+        if any(
+            call["operation"] == "resize"
+            and call["outcome"] != "unflushed_writes"
+            and session.wake["end"] < call["start"] < time
+            and self.get_takeovers(session, call["end"])
+            for call in self.calls[session.disk]
+        ):
+            return "resize_after_takeover"
+        return self.explain_failure(session, time, False)
 
     def measure_stalls(self):
         """Returns the longest request, and the longest part of one after the last fault of its host or the store."""

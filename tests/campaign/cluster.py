@@ -306,9 +306,15 @@ class Host(Process):
                 child.send_signal(signal.SIGKILL)
                 child.wait()
 
-    def delete_journals(self) -> None:
-        """Deletes the write journals, as a reboot would. They can be behind a link to /dev/shm."""
+    def list_journals(self) -> list[Path]:
+        return sorted((self.socket_directory / "journals").glob("*.journal"))
+
+    def destroy(self) -> None:
+        """Kills the daemon, and removes what a failure of its machine would make unusable."""
+        self.kill()
         shutil.rmtree((self.socket_directory / "journals").resolve(), ignore_errors=True)
+        for path in self.socket_directory.glob("*.resume"):
+            path.unlink()
 
     async def call_api(self, method, path, body=None, timeout=API_TIMEOUT, delay=0, deadline=None, preconditions=None):
         """Returns (outcome, body). outcome is "ok", an error kind, "not_sent", "client_timeout" or "connection_lost".
@@ -529,6 +535,7 @@ class Cluster:
         for mount_point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
             if mount_point.startswith(f"{self.temporary_directory}/"):
                 ctypes.CDLL(None).umount2(mount_point.encode(), MNT_DETACH)
-        for host in self.hosts:
-            host.delete_journals()
+        # Unless TMPDIR is in a tmpfs, these are links to directories in /dev/shm.
+        for path in self.temporary_directory.glob("*/journals"):
+            shutil.rmtree(path.resolve(), ignore_errors=True)
         shutil.rmtree(self.temporary_directory, ignore_errors=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -15,6 +16,9 @@ from s3_client import S3Client
 
 COMMON_WEIGHTS = {
     "kill": 3,
+    "crash": 6,
+    "crash_repeatedly": 3,
+    "crash_with_damaged_journals": 1.5,
     "pause_short": 2,
     "pause_long": 3,
     "restart": 3,
@@ -58,7 +62,13 @@ STORE_WEIGHTS = {
     "dev-store": {"throttle": 1.5, "store_errors": 1.5, "store_pause": 0.7, "store_kill": 1},
     "minio": {"store_pause": 1, "store_kill": 1},
 }
-NEGATIVE_CONTROLS = ("store_data_loss", "zone_records_lost", "server_records_lost", "servers_rolled_back")
+NEGATIVE_CONTROLS = (
+    "store_data_loss",
+    "zone_records_lost",
+    "server_records_lost",
+    "servers_rolled_back",
+    "journals_rolled_back",
+)
 MAX_FAULTED_HOSTS = 3
 OLD_VERSION = "0.4.0"
 
@@ -85,12 +95,23 @@ class FaultInjector:
     def record_fault(self, kind, host, start, **fields):
         self.history.record("fault", kind=kind, host=host and host.name, start=start, **fields)
 
+    def list_sessions(self, host: Host) -> list:
+        return [client.session for client in self.clients if client.session and client.session.host is host]
+
     def start_commits(self, host: Host, duration: float) -> list:
         """Makes the guests of host write and flush without a pause, and returns their sessions."""
-        sessions = [client.session for client in self.clients if client.session and client.session.host is host]
+        sessions = self.list_sessions(host)
         for session in sessions:
             session.commit_end_time = get_time() + duration
         return sessions
+
+    async def wait_for_unflushed_writes(self, host: Host, generator: random.Random, share: float) -> None:
+        """Makes share of the guests of host write without a flush, until a second after this returns."""
+        duration = generator.uniform(0.5, 3)
+        for session in self.list_sessions(host):
+            if generator.random() < share:
+                session.unflushed_end_time = get_time() + duration + 1
+        await asyncio.sleep(duration)
 
     def request_evacuation(self, host, generator, probability=0.5):
         for client in self.clients:
@@ -117,15 +138,57 @@ class FaultInjector:
             except TimeoutError:
                 pass
 
-    async def kill_host(self, kind, host, generator, downtime):
-        start = get_time()
-        host.kill()
-        if is_machine_lost := generator.random() < 0.7:
+    async def kill_host(self, kind, host, generator, downtime, keeps_journals=False):
+        """Destroys the machine of host, or with keeps_journals kills only its daemon. Starts it after downtime."""
+        start, keeps_journals = get_time(), keeps_journals and not host.is_old_release
+        if keeps_journals:
+            host.kill()
+            for session in self.list_sessions(host):
+                session.is_verification_due = True
+        elif kind == "crash_with_damaged_journals":
+            host.kill()
+            self.damage_journals(host, generator)
+        else:
+            host.destroy()
+        if generator.random() < (0.3 if keeps_journals else 0.7):
             shutil.rmtree(host.cache_directory, ignore_errors=True)
-            host.delete_journals()
         await asyncio.sleep(downtime)
+        for _ in range(generator.randint(1, 3) if kind == "crash_repeatedly" else 0):
+            host.start()
+            await asyncio.sleep(generator.uniform(0.2, 2.5))
+            host.kill()
         await self.start_host(host)
-        self.record_fault(kind, host, start, is_disconnecting=True, is_machine_lost=is_machine_lost)
+        self.record_fault(kind, host, start, is_disconnecting=True, keeps_journals=keeps_journals)
+
+    def damage_journals(self, host: Host, generator: random.Random) -> None:
+        """Changes each journal in a way for which the documents promise a refusal."""
+        for path in host.socket_directory.glob("*.resume"):
+            path.unlink()
+        for path in host.list_journals():
+            variant = generator.choice(["copied", "truncated", "corrupted"])
+            if variant == "copied":
+                shutil.copyfile(path, path.with_suffix(".copy")).replace(path)
+            elif variant == "truncated":
+                os.truncate(path, generator.randrange(128))
+            else:
+                with open(path, "r+b") as journal_file:
+                    journal_file.seek(generator.randrange(16, 64))
+                    journal_file.write(generator.randbytes(64))
+
+    async def roll_back_journals(self, host: Host, generator: random.Random) -> None:
+        """A negative control: overwrites each journal with its earlier content, which no process can detect."""
+        for session in self.list_sessions(host):
+            session.commit_end_time = 0
+        await self.wait_for_unflushed_writes(host, generator, 1)
+        host.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        contents = {path: path.read_bytes() for path in host.list_journals()}
+        host.send_signal(signal.SIGCONT)
+        await asyncio.sleep(0.4)
+        host.kill()
+        for path, content in contents.items():
+            path.write_bytes(content)
+        await self.kill_host("journals_rolled_back", host, generator, 0, True)
 
     async def pause_process(self, process, wait):
         process.send_signal(signal.SIGSTOP)
@@ -197,13 +260,13 @@ class FaultInjector:
             new_archive.rename(own_archive)
 
     async def upgrade_hosts(self, start_time: float) -> None:
-        """From start_time on, upgrades one host after another, in place or by a restart, and finalizes. Other faults continue."""
+        """From start_time on, upgrades the hosts in turn in place and by a restart, and finalizes. Other faults continue."""
         await asyncio.sleep(start_time - get_time())
-        for host in self.cluster.hosts:
+        for index, host in enumerate(self.cluster.hosts):
             while host.is_faulted:
                 await asyncio.sleep(0.05)
             start, host.is_faulted, host.starts_old_release = get_time(), True, False
-            if self.generator.random() < 0.7:
+            if index % 2 == 0:
                 await self.upgrade_in_place(host, random.Random(self.generator.random()), "plain")
                 host.is_old_release = ((await host.call_api("GET", "/v1/host"))[1] or {}).get(
                     "version", OLD_VERSION
@@ -391,7 +454,7 @@ class FaultInjector:
             host.is_faulted = True
             await asyncio.sleep(generator.uniform(0, 0.3 if kind == "kill_repack_peer" else 1.5))
             if generator.random() < 0.6:
-                await self.kill_host(kind, host, generator, 2)
+                await self.kill_host(kind, host, generator, 2, generator.random() < 0.5)
             else:
                 start = get_time()
                 await self.pause_process(host, asyncio.sleep(generator.uniform(3, 16)))
@@ -449,6 +512,13 @@ class FaultInjector:
         if kind == "kill":
             self.request_evacuation(host, generator)
             return await self.kill_host(kind, host, generator, generator.uniform(0, 12))
+        if kind.startswith("crash"):
+            await self.wait_for_unflushed_writes(host, generator, 0.5)
+            self.request_evacuation(host, generator, generator.choice([0, 0, 0.4]))
+            downtime = generator.choice([0, 0, generator.uniform(0, 8)])
+            return await self.kill_host(kind, host, generator, downtime, kind != "crash_with_damaged_journals")
+        if kind == "journals_rolled_back":
+            return await self.roll_back_journals(host, generator)
         if kind == "store_data_loss":
             host.kill()
             await self.delete_commit_objects(host)
@@ -586,7 +656,7 @@ class FaultInjector:
         drain_task = asyncio.create_task(host.call_api("POST", path, timeout=30))
         if variant == "kill":
             await asyncio.wait([drain_task], timeout=generator.uniform(0.05, 1))
-            kill_task = asyncio.create_task(self.kill_host("kill", host, generator, 1))
+            kill_task = asyncio.create_task(self.kill_host("kill", host, generator, 1, generator.random() < 0.5))
         outcome, body = await drain_task
         self.history.record(
             "drain",

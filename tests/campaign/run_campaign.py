@@ -43,6 +43,8 @@ COVERAGE_METRICS = [
     "log_server_failures_total",
     "interim_checkpoints_total",
     "reattachments_total",
+    "resumptions_total",
+    "refused_resumptions_total",
 ]
 COVERAGE_MESSAGES = [
     "restored the cache",
@@ -136,7 +138,7 @@ PROFILE_FLAGS = {
 
 
 def record_host_logs(cluster, history):
-    """Records takeovers, which explain an `unflushed_writes` error, and panics."""
+    """Records takeovers, which explain an `unflushed_writes` error, refused resumptions and panics."""
     takeovers, message_counts = collections.defaultdict(dict), collections.Counter()
     for host in cluster.hosts:
         is_shutting_down, shutdown_time = False, -10
@@ -154,6 +156,8 @@ def record_host_logs(cluster, history):
                 takeover.update({"host": fields["host"], key: min(time, takeover.get(key, time))})
             elif "heartbeat is unchanged" in message or message.startswith("taking over a host without heartbeats"):
                 history.record("missed_heartbeat", host=fields["host"], end=time)
+            elif message == "disk was not resumed" and fields.get("will_retry") is False:
+                history.record("refusal", attachment=fields["attachment_id"], end=time, message=fields["error"])
             elif TOKEN in str(fields) or SECRET_KEY in str(fields):
                 history.record("secret_in_log", host=host.name, end=time, message=message)
             elif "panicked" in str(fields) or "the engine stopped" in str(fields):

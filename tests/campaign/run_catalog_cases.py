@@ -45,7 +45,7 @@ async def kill_holder(holder: Host, survivor: Host, name: str) -> None:
     async def list_awake_disks() -> list[Any]:
         return [disk for disk in await list_disks(survivor) if disk["name"] == name and disk["state"] == "awake"]
 
-    holder.kill()
+    holder.destroy()
     assert not await wait_until_empty(list_awake_disks, 60), f"{holder.name} was not taken over"
 
 
@@ -168,7 +168,7 @@ async def kill_host_after_deletions(cluster: Cluster, has_trigger: bool) -> Any:
         *(require_success(host, "DELETE", f"disks/{path}") for path in ("purged?purge=true", "deleted"))
     )
     if has_trigger:
-        host.kill()
+        host.destroy()
     await wait_until_empty(lambda: list_disks(survivor, "deleted-disks?"), RETENTION + COLLECTION_TIMEOUT)
     if get_time() < start + RETENTION:
         return f"retained for only {get_time() - start:.0f} s"
@@ -202,7 +202,7 @@ async def finalize_many_disks(cluster: Cluster, has_trigger: bool) -> Any:
         task = asyncio.create_task(cluster.run_cli(first, "finalize", timeout=API_TIMEOUT))
         while not await list_disk_objects(cluster, ("live/",)):
             await asyncio.sleep(0.05)
-        first.kill()
+        first.destroy()
         assert (await task)[0] != "ok", "the first finalize ended before its host was killed"
     outcome, report = await cluster.run_cli(second, "finalize", timeout=5 * API_TIMEOUT)
     assert outcome == "ok", f"finalize: {report}"

@@ -249,7 +249,7 @@ class Client:
 async def restart_host(host: Host, is_killed: bool) -> None:
     host.is_faulted = True
     if is_killed:
-        host.kill()
+        host.destroy()
     else:
         host.child.terminate()
         assert await host.wait_for_exit(60) is not None, f"{host.name} did not stop"

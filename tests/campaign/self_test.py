@@ -106,6 +106,15 @@ def iterate_mutations(model):
         for flush in session.flushes:
             if flush["start"] > wake_end and flush["kind"] == "flush":
                 yield "zombie_success", "zombie_flush", flush, lambda: {"result": "ok"}
+    for fault in (fault for fault in model.by_type["fault"] if fault.get("keeps_journals")):
+        for event in model.by_type["reconnect"]:
+            session = model.sessions[event["session"]]
+            if session.host != fault["host"] or not session.wake["end"] < fault["start"] < event["end"] - 0.5:
+                continue
+            yield "lost_journal", "continued_without_journal", fault, lambda: {"keeps_journals": False}
+            if not model.explain_refusal(session, event["end"]):
+                refusal = {"type": "refusal", "attachment": session.wake["attachment"]}
+                yield "refused_guest", "unexplained_refusal", event, lambda: refusal
     source_times = {(event["id"], event["time"]) for event in model.by_type["backup_snapshot"]}
     for event in model.by_type["restore_point"]:
         if (event["id"], event["point"]["time"]) in source_times:
@@ -144,6 +153,8 @@ def check_doctored_histories(events, original_report):
             doctored.check_contents()
             doctored.check_fencing()
             doctored.check_backups()
+            doctored.check_resumptions()
+            doctored.check_reports()
             # The state after a torn write can equal a part of the next one, which no call has cut.
             expected_kinds = (expected_kind, "partial_flush") if name == "lost_extent" else (expected_kind,)
             is_rejected = any(

@@ -101,6 +101,8 @@ class Session:
         self.flush_tasks, self.guest_task, self.write_count = set(), None, 0
         # Until commit_end_time, a fault makes the guest alternate writes and flushes, which it counts.
         self.commit_end_time = self.commit_count = 0
+        # Until unflushed_end_time, it writes without a flush. After a crash of its daemon, it reads the whole disk.
+        self.unflushed_end_time, self.is_verification_due = 0, False
         self.file_path, self.is_write_through = attachment.get("file_path"), False
 
     async def get_connection(self):
@@ -288,6 +290,18 @@ class Session:
         if generator.random() < 0.15:
             profile_names = ["read_only", "silent"]
         while not (self.has_failed or self.is_stopping):
+            if self.is_verification_due:
+                self.is_verification_due, is_dirty = False, self.is_dirty
+                if await self.read_image():
+                    totals = {"images_after_crashes": 1, "images_after_crashes_with_unflushed_writes": int(is_dirty)}
+                    self.history.record("metrics", totals=totals)
+                continue
+            if get_time() < self.unflushed_end_time:
+                is_large = "bulk" in profile_names and generator.random() < 0.1
+                kind = "large" if is_large else generator.choice(["small", "small", "unaligned", "trim"])
+                await self.send_request("trim" if kind == "trim" else "write", *self.choose_range(kind))
+                await asyncio.sleep(0.3 if is_large else 0.02)
+                continue
             if get_time() < self.commit_end_time:
                 await self.send_request("write", *self.choose_range("journal"))
                 self.commit_count += bool(await self.send_request("flush"))
@@ -858,7 +872,7 @@ class DiskClient:
             and not self.cluster.has_old_release()
             and self.generator.random() < self.cluster.file_share
         ):
-            protocol = {"protocol": "file", "write_cache": self.index % 2 == 0}
+            protocol = {"protocol": "file", "write_cache": self.index % 4 == 0, "mappable": self.index % 4 == 2}
 
         async def send_wake(host, attempt_index):
             body = {"force": is_forced or attempt_index > 12, **protocol}
