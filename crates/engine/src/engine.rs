@@ -94,7 +94,13 @@ impl Deref for Engine {
 
 impl Engine {
     /// Checks that the store honours conditional writes, and registers this host in it.
-    pub async fn start(mut config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
+    pub async fn start(config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
+        let engine = Self::begin_start(config, dependencies).await?;
+        engine.finish_start().await.map(|()| engine)
+    }
+
+    /// The first half of [`Self::start`]. Until [`Self::finish_start`] returns, the result may only read the store.
+    pub async fn begin_start(mut config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
         let capabilities = match config.known_capabilities {
             Some(capabilities) => capabilities,
             None => probe_store(&*dependencies.backend, &*dependencies.environment)
@@ -103,13 +109,16 @@ impl Engine {
         };
         config.adapt_to_store(capabilities);
         config.adapt_to_log_servers();
-        let engine = Self::start_components(Arc::new(config), dependencies, capabilities).await?;
-        engine.wait_for_log().await;
+        Self::start_components(Arc::new(config), dependencies, capabilities).await.map(Arc::new)
+    }
+
+    pub async fn finish_start(&self) -> Result<()> {
+        self.wait_for_log().await;
         // A finalization that began before this host's log was listed does not wait for it.
-        if !engine.gate.is_finalized().await? {
-            engine.supervisor.spawn_task("format poll", engine.gate.clone().poll_until_finalized());
+        if !self.gate.is_finalized().await? {
+            self.supervisor.spawn_task("format poll", self.gate.clone().poll_until_finalized());
         }
-        Ok(Arc::new(engine))
+        Ok(())
     }
 
     /// Constructs the components, from the lowest layer up, and spawns their services.

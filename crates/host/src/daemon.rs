@@ -89,15 +89,15 @@ impl Daemon {
             environment: environment.clone(),
             peers: peers.clone(),
         };
-        let engine = Engine::start(config.engine.clone(), dependencies).await;
-        let engine = engine.map_err(|error| match error {
+        let describe_error = |error| match error {
             // It names the setting, which need not be that of the store.
             EngineError::InvalidArgument(_) => anyhow::Error::new(error),
             _ => anyhow::Error::new(error).context(format!("cannot use {}", config.store_name)),
-        })?;
-        let (config, metrics) = (Arc::new(config), Arc::new(Metrics::new()));
+        };
+        let engine = Engine::begin_start(config.engine.clone(), dependencies).await.map_err(describe_error)?;
+        let (config, metrics) = (Arc::new(config.clone()), Arc::new(Metrics::new()));
         let exports = Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone());
-        exports.cordon.load(&engine).await;
+        futures::join!(engine.finish_start(), exports.cordon.load(&engine)).0.map_err(describe_error)?;
         let create_backup = |backup| Backup::new(backup, &config.engine.host_name, engine.clone(), environment.clone());
         let daemon = Arc::new(Self {
             backup: config.backup.as_ref().map(create_backup).map(Arc::new),

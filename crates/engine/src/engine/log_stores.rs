@@ -81,6 +81,10 @@ impl Engine {
     /// Also waits briefly for the log's first group, so that the first flushes are fast.
     pub(super) async fn wait_for_log(&self) {
         let log = self.logs.wait_for_active().await;
+        // After a crash, the group opens while this process takes over the previous one's log.
+        if self.config.known_capabilities.is_some() {
+            return;
+        }
         _ = timeout(
             STEP_TIMEOUT,
             log.wait_for_groups(!self.own_log_stores.is_empty() || !self.config.log_servers.is_empty()),
