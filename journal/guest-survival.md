@@ -1,0 +1,34 @@
+# Guests that survive their daemon
+
+## Problem
+
+One panic or OOM kill ended every guest of a healthy machine. Their unflushed writes were only in the daemon's heap, so a guest
+that reconnected had to be refused. [The write journal](../docs/internals/write-journal.md) describes the result, and
+[benchmarks](../docs/benchmarks.md#crashes-of-the-daemon) has the figures.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the writes are | A mapped file in tmpfs, or in `/dev/shm` if the socket directory is on a drive | The cache's drive: wiping the cache must change nothing, and tenants' plaintext would persist. A memfd in systemd's store: a plain restart has none |
+| Its structure | A linked list of segments, each change one store of a word | A ring: a bulk write replaces its data by extents in the middle, and a guest that never flushes would pin the tail |
+| A full journal | It raises its base generation, and covers the guest again after its next flush | Waiting, or failing the write: the journal would then harm guests whose daemon does not crash |
+| Replay | The same generations are cut again, and the journal stays in use | Writing the changes into a new journal: that needs twice the space, and a second commit protocol for a crash in between |
+| Copies of a journal | Each resumption draws a new wake nonce, and records it before its swap | Keeping the nonce: an older copy would match the head, and its guest would lack writes |
+| The lease | Skipped only for a log that a head with the journal's attachment and nonce names | Skipping it for any log with the host's name: a later holder can have that name and be alive |
+| A request that crashes the daemon | The crashing thread removes its guest's journal | Refusing after three crashes: that ends every guest, not the one. A count of 32 remains for crashes without a thread to blame |
+| The check of the store | Its result is kept beside the journals until a graceful stop | Repeating it: it took over a second of each pause |
+| The cache | Its header is saved each second, on a finalized bucket | Verifying the final descriptor, which a crashed process has not written |
+
+One task that owns each export was considered first. A resumption turned out to need only `open_export`, so the exports kept their structure.
+
+## What failed
+
+- A suspension whose response was lost ends as `Fenced` inside the engine, and at first abandoned its journal. An existing test of suspensions found that.
+  A disk that closes with every write committed now keeps its journal, and the head decides.
+- A peer's probe for a disk that had just been resumed waited until the host was ready, up to 10 s, so the peer could have taken the disk.
+
+## Limits
+
+- A disk that is in flight between two processes of an upgrade has no journal, for about one round trip.
+- An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.
