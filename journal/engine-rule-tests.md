@@ -180,3 +180,8 @@ The tests are in `rules::server_takeover`. All removals were in one build, selec
 | `WaitForLeaseAfterFence` | The wait starts at the claim | `lease_that_servers_renew_until_a_late_fence_ends_before_the_wake` |
 | `DeleteOnlyDroppedGroups` | Every unlisted group is deleted | `sweep_of_an_active_log_deletes_only_its_dropped_groups` |
 | `DeleteOnlyInOwnBucket` | Every recoverer deletes at once | `copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention` |
+
+## Resumption
+
+Each of the eleven rules of the model `resumption` was removed in the same way, and the test that `crates/model/tests/engine_tests.rs`
+names for it failed. No other test of resumption failed, except for `JournalBeforeCompleting`, without which eight do.

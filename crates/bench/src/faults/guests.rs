@@ -189,7 +189,9 @@ impl Guests {
                 return Some(connection);
             }
         };
-        let end = Instant::now() + if was_killed { REFUSAL_DURATION } else { RESUME_TIMEOUT };
+        // The guest can be late by the 90 s of an API request that the stop has interrupted.
+        let resume_deadline = self.host.get_ready_time() + if was_killed { Duration::ZERO } else { RESUME_TIMEOUT };
+        let end = resume_deadline.max(Instant::now() + REFUSAL_DURATION);
         while Instant::now() < end {
             if let Ok(connection) = self.connect(disk, session).await {
                 if was_killed {

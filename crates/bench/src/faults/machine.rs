@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use az::SaturatingAs;
@@ -77,6 +77,8 @@ pub struct SupervisedHost {
     pub host: Arc<Host>,
     /// Even while a process runs, and odd from just before its stop until the next one is ready.
     incarnation: watch::Sender<u64>,
+    /// When the newest incarnation became ready.
+    ready_at: Mutex<Instant>,
     /// Odd during an upgrade, which guests must not notice and which therefore keeps the incarnation.
     upgrade_phase: AtomicU64,
     /// The incarnations below this one run the previous release.
@@ -100,6 +102,7 @@ impl SupervisedHost {
         let host = Arc::new(Self {
             host,
             incarnation: watch::Sender::new(0),
+            ready_at: Instant::now().into(),
             upgrade_phase: AtomicU64::new(0),
             first_current_incarnation: AtomicU64::new(if is_previous_release { u64::MAX } else { 0 }),
             killed_incarnations: Mutex::default(),
@@ -128,6 +131,10 @@ impl SupervisedHost {
     /// Returns the running incarnation.
     pub async fn wait_until_running(&self) -> u64 {
         *self.incarnation.subscribe().wait_for(|number| number.is_multiple_of(2)).await.expect("self holds the sender")
+    }
+
+    pub fn get_ready_time(&self) -> Instant {
+        *self.ready_at.lock()
     }
 
     pub fn has_stopped_since(&self, incarnation: u64) -> bool {
@@ -261,6 +268,7 @@ impl SupervisedHost {
             tokio::time::sleep(START_RETRY_INTERVAL).await;
             result = self.host.restart().await;
         }
+        *self.ready_at.lock() = Instant::now();
         self.incarnation.send_modify(|number| *number += 1);
         result
     }
