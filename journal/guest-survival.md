@@ -30,5 +30,7 @@ One task that owns each export was considered first. A resumption turned out to 
 
 ## Limits
 
-- A disk that is in flight between two processes of an upgrade has no journal, for about one round trip.
+- A disk in transit between the two processes of an upgrade has no journal, and up to 64 are in transit at once. A kill in the middle of an
+  upgrade of 90 guests refused 41 to 74 of them, as it did before the journal. The fix is to record the hand-over's nonce in the journal, and to pass the
+  journal's lock on. That needs a rule first: the head then names the log of a successor that may be alive, or of a release without journals.
 - An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.

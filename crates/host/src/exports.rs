@@ -400,6 +400,15 @@ impl Exports {
         }
     }
 
+    /// Removes the files of those of `ids` that a hand-over has lost, so that the requests of a file's guest fail.
+    pub async fn release_unserved_attachments(&self, ids: &BTreeSet<AttachmentId>) {
+        for &id in ids.difference(&self.list_attachments()) {
+            if let Err(error) = self.sockets.release_attachment(id).await {
+                tracing::warn!(attachment_id = %id, error = format!("{error:#}"), "cannot remove a lost export");
+            }
+        }
+    }
+
     /// Removes the journal and every other file of an attachment that has ended.
     pub async fn remove_attachment(&self, attachment_id: AttachmentId) {
         self.remove_journal(attachment_id).await;

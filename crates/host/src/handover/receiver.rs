@@ -142,11 +142,7 @@ impl Predecessor {
             }
             // The predecessor may have changed it after this process started.
             exports.cordon.load(&exports.engine).await;
-            for &id in previous_ids.difference(&exports.list_attachments()) {
-                if let Err(error) = exports.sockets.release_attachment(id).await {
-                    tracing::warn!(attachment_id = %id, error = format!("{error:#}"), "cannot remove a lost export");
-                }
-            }
+            exports.release_unserved_attachments(&previous_ids).await;
         })
     }
 }

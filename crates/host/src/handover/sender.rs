@@ -294,6 +294,7 @@ impl ControlSocket {
         let is_draining = self.exports.engine.is_draining();
         // Refuses the wakes of API requests that outlast the server.
         self.exports.set_draining(true);
+        let initial_ids = self.exports.list_attachments();
         let result = async {
             let flush_cordon = self.exports.cordon.flush_with_timeout(&self.exports.engine);
             let descriptor = stream.as_fd().try_clone_to_owned()?;
@@ -315,6 +316,7 @@ impl ControlSocket {
         }
         .await;
         if let Err(error) = &result {
+            self.exports.release_unserved_attachments(&initial_ids).await;
             self.exports.set_draining(is_draining);
             self.abandon_handover(error);
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::{Pid, Signal, kill_process};
 use wakedisk_dev_cluster::Host;
-use wakedisk_dev_store::{Fault, FaultKind};
+use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
 
 use super::*;
 use crate::restart::HostCommand;
@@ -156,6 +156,22 @@ async fn requests_fail_if_the_disk_was_woken_elsewhere_after_a_crash_during_a_st
     host.restart().await.unwrap();
     writer.join().unwrap();
     awake_file.wait_until_removed().await;
+}
+
+#[tokio::test]
+async fn requests_fail_if_the_disk_was_in_transit_to_a_successor_that_died() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let awake_file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await;
+    let file = awake_file.open();
+    let stall = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
+    fixture.get_store_control().add_fault(&stall).await.unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    wait_until("the stalled swap", async || host.get_process().read_log_tail().contains("key=\"heads/disk/")).await;
+    successor.kill();
+    fixture.get_store_control().clear_faults().await.unwrap();
+    awake_file.wait_until_removed().await;
+    assert_requests_fail(&file);
 }
 
 #[tokio::test]
