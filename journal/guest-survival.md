@@ -28,6 +28,8 @@ One task that owns each export was considered first. A resumption turned out to 
   A disk that closes with every write committed now keeps its journal, and the head decides.
 - A peer's probe for a disk that had just been resumed waited until the host was ready, up to 10 s, so the peer could have taken the disk.
 
+The fuzz target `journal` found nothing in 6.3 million inputs (five minutes, one core).
+
 ## Limits
 
 - A disk in transit between the two processes of an upgrade has no journal, and up to 64 are in transit at once. A kill in the middle of an
