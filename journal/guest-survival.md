@@ -36,3 +36,5 @@ The fuzz target `journal` found nothing in 6.3 million inputs (five minutes, one
   upgrade of 90 guests refused 41 to 74 of them, as it did before the journal. The fix is to record the hand-over's nonce in the journal, and to pass the
   journal's lock on. That needs a rule first: the head then names the log of a successor that may be alive, or of a release without journals.
 - An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.
+- With the default limits and a full link, five of eight bulk writers that overwrote recent blocks had full journals; sequential ones had none.
+  A rewrite of the open changes before each upload would bound that, for another copy of the data.
