@@ -3,7 +3,7 @@
 //! A restore undoes flushes, which the other phases' oracle forbids. This one has its own bucket and generator, and
 //! disks are awake only during one operation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,10 +12,11 @@ use rand::RngCore;
 use tokio::time::{sleep, timeout};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{DiskName, Engine, EngineConfig, GcConfig, WakeMode};
+use wakedisk_format::{DiskId, Head, keys};
 use wakedisk_store::StoreError;
 
 use crate::fork_chain::EngineHost;
-use crate::lifecycle::{check_disks, collect_garbage};
+use crate::lifecycle::{check_disks_except, collect_garbage};
 use crate::recorder::Recorder;
 use crate::{Fault, MemoryStore, Method, Random};
 
@@ -24,7 +25,7 @@ const SEED_INTERVAL: u64 = 10;
 const BLOCK_COUNT: usize = 64;
 const DISK_SIZE: usize = BLOCK_COUNT * BLOCK_SIZE;
 const OPERATION_COUNT: usize = 30;
-/// What `docs/operation.md` requires of a restore.
+/// Longer than the time for which a validated deletion stays valid.
 const MIN_OUTAGE_MILLISECONDS: u64 = 10_000;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(1200);
 
@@ -51,6 +52,14 @@ struct RestorePhase<'a> {
     collectors: Vec<EngineHost>,
     images: Images,
     backup: (MemoryStore, Images),
+    /// The disks whose heads a restore has removed. A compaction that was running then can still store a pack, which
+    /// GC must keep and `fsck` must report, since it looks like that of a lost head.
+    removed_ids: BTreeSet<DiskId>,
+}
+
+fn list_disk_ids(store: &MemoryStore) -> BTreeSet<DiskId> {
+    let read_id = |key: String| Some(Head::decode(&key, &store.get_object(&key)?).ok()?.id);
+    store.list_keys(keys::HEADS_PREFIX).into_iter().filter_map(read_id).collect()
 }
 
 fn create_config(is_gc_enabled: bool) -> EngineConfig {
@@ -69,8 +78,9 @@ fn create_refusal() -> Fault {
     Fault::Refuse(StoreError::Unavailable("the store is stopped".to_owned()))
 }
 
-async fn verify_disks(engine: &Engine, images: &Images) -> anyhow::Result<()> {
-    check_disks(engine).await?;
+async fn verify_disks(engine: &Engine, images: &Images, removed_ids: &BTreeSet<DiskId>) -> anyhow::Result<()> {
+    let describe_packs = |id: &DiskId| format!("the packs in {} belong to no head", keys::format_packs_prefix(*id));
+    check_disks_except(engine, |problem| removed_ids.iter().any(|id| describe_packs(id) == problem)).await?;
     for (name, expected) in images {
         let disk = engine.wake_disk(name, WakeMode::Normal).await?;
         ensure!(disk.read(0, DISK_SIZE).await? == *expected, "disk {name} differs from its writes");
@@ -140,6 +150,7 @@ impl RestorePhase<'_> {
             }
         }
         sleep(self.random.draw_duration(MIN_OUTAGE_MILLISECONDS..2 * MIN_OUTAGE_MILLISECONDS)).await;
+        self.removed_ids.extend(&list_disk_ids(&self.store) - &list_disk_ids(&self.backup.0));
         self.store.exchange_objects(&self.backup.0.copy());
         self.images = self.backup.1.clone();
         for host in &self.collectors {
@@ -158,7 +169,8 @@ async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<
     let start_host = |is_gc_enabled| EngineHost::start(&store, random, create_config(is_gc_enabled));
     let (operator, collectors) = (start_host(false).await?, vec![start_host(true).await?, start_host(true).await?]);
     let backup = (store.copy(), Images::new());
-    let mut phase = RestorePhase { random, store, operator, collectors, images: Images::new(), backup };
+    let (images, removed_ids) = Default::default();
+    let mut phase = RestorePhase { random, store, operator, collectors, images, backup, removed_ids };
     let weights = [
         (Create, 1),
         (Write, 3),
@@ -177,13 +189,14 @@ async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<
     }
     phase.restore_backup().await?;
     sleep(Duration::from_secs(5)).await;
-    verify_disks(&phase.operator.engine, &phase.images).await?;
+    verify_disks(&phase.operator.engine, &phase.images, &phase.removed_ids).await?;
 
     // A host that has run through the restores still deletes garbage.
     for name in phase.images.keys() {
         phase.operator.engine.delete_disk(name).await?;
     }
-    while !phase.store.list_keys("packs/").is_empty() {
+    let is_removed = |key: &String| keys::parse_pack_key(key).is_some_and(|id| phase.removed_ids.contains(&id.disk_id));
+    while !phase.store.list_keys("packs/").iter().all(is_removed) {
         collect_garbage(&phase.collectors[0].engine).await?;
         sleep(Duration::from_secs(1)).await;
     }
