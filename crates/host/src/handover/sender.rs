@@ -350,6 +350,7 @@ impl ControlSocket {
             cache: self.resources.cache.clone(),
             target,
             permits: Semaphore::new(MAX_CONCURRENT_MOVES),
+            detached_ids: Mutex::default(),
         });
         let shared_mover = mover.clone();
         let results =
@@ -370,6 +371,12 @@ impl ControlSocket {
             receive_message(stream).await
         };
         let Ok(AdoptionReport { adopted_disks }) = finish_transfer.await else {
+            // A disk in transit has no journal, so its file's requests would wait for a resumption that cannot come.
+            for &id in mover.detached_ids.lock().await.iter() {
+                if let Err(error) = self.exports.sockets.release_attachment(id).await {
+                    tracing::warn!(attachment_id = %id, error = format!("{error:#}"), "cannot remove a lost export");
+                }
+            }
             lost_disks.extend(moved_disks);
             let (lost_count, names) = (lost_disks.len(), lost_disks.join(", "));
             bail!("the new process died with {lost_count} disks ({names}); the previous one keeps serving the others");
@@ -404,6 +411,7 @@ struct Mover {
     cache: Arc<Cache>,
     target: HandoverTarget,
     permits: Semaphore,
+    detached_ids: Mutex<Vec<wakedisk_engine::AttachmentId>>,
 }
 
 impl Mover {
@@ -416,6 +424,7 @@ impl Mover {
         if !is_serving || is_peer_closed(&*self.stream.lock().await) {
             return Ok(false);
         }
+        self.detached_ids.lock().await.push(export.disk().attachment_id());
         let started_at = Instant::now();
         let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
         let drain_time = started_at.elapsed();

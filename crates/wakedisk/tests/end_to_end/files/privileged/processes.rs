@@ -175,6 +175,30 @@ async fn requests_fail_if_the_disk_was_in_transit_to_a_successor_that_died() {
 }
 
 #[tokio::test]
+async fn no_file_waits_after_the_death_of_either_process_of_an_upgrade() {
+    for is_successor_killed in [true, false] {
+        let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+        let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+        let moved = AwakeFile::wake(&fixture, 0, "moved", &build_request(true)).await;
+        let stalled = AwakeFile::wake(&fixture, 0, "stalled", &build_request(true)).await;
+        let files = [moved.write_unflushed(), stalled.write_unflushed()];
+        control.add_fault(&Fault::new(FaultKind::Disconnect).with_key_containing("heads/stalled/")).await.unwrap();
+        let (predecessor, successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
+        wait_until("the move of a disk", async || successor.read_log_tail().contains("epoch=2")).await;
+        if is_successor_killed { &successor } else { &predecessor }.kill();
+        control.clear_faults().await.unwrap();
+        let reader = tokio::task::spawn_blocking(move || {
+            files.map(|file| {
+                let mut data = [0; DATA.len()];
+                file.read_exact_at(&mut data, 0).ok().map(|()| data == DATA)
+            })
+        });
+        let results = await_with_timeout("the reads", reader).await.unwrap();
+        assert!(matches!(results, [Some(true), Some(true) | None]), "{results:?}");
+    }
+}
+
+#[tokio::test]
 async fn guest_outlives_its_mount_service_and_no_mount_outlives_both() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
