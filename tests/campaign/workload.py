@@ -568,7 +568,8 @@ class DiskClient:
             snapshot_id = self.history.allocate_id()
             self.history.record("snapshot", disk=disk.id, snapshot=snapshot_id, start=start, source="export")
         self.history.record("snapshot_image", disk=disk.id, snapshot=snapshot_id, runs=self.decode_export(path))
-        path.unlink()
+        # On a busy filesystem, removing a large image can block for tens of seconds.
+        await asyncio.to_thread(path.unlink)
 
     def decode_export(self, path: Path) -> list[list[int]]:
         return payload.decode_file(path)
