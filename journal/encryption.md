@@ -32,3 +32,10 @@ with probability 2^-64 for each read. The keys do not depend on the process, so 
 ## Write journals
 
 A host's write journal is plaintext. It is on a tmpfs, so it is memory like the dirty blocks that it mirrors.
+
+## Tests of the rules
+
+Each of the models' seven rules was removed from the engine in turn, and its test failed. Without `HoldDiskWithoutKey`, 8 of the first 20 simulator
+seeds with tenants fail too.
+
+The simulator found that a fork for a tenant with a lost record failed with `not_found`. It now checks the tenant's marker, and fails with `key_unavailable`.

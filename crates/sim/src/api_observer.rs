@@ -267,8 +267,9 @@ fn check_result(
                 _ => is_key_error_expected(world, record, error),
             };
             ensure!(is_expected, "{mode:?} wake failed: {error:?}");
-            // If this wake ended an attachment, the wake or deletion that defeated it would have done so too.
-            may_have_effect = false;
+            // If this wake ended an attachment, the wake or deletion that defeated it would have done so too. A key can
+            // vanish after that step, though.
+            may_have_effect = mode == WakeMode::Force && error.kind == ErrorKind::KeyUnavailable;
         }
         (DiskRequest::Sleep { attachment_id, .. }, ..) => {
             world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);

@@ -137,7 +137,9 @@ pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
     let may_wait = world.log_servers.is_some() && world.random.draw_bool(0.3);
     let server_damage = if may_wait { CopyDamage::Excessive } else { CopyDamage::Survivable };
     let key_store = world.tenants.as_ref().map(Tenants::copy_intact_store);
-    let faulty_key_store = key_store.clone().filter(|_| !is_damaged && !may_wait && world.random.draw_bool(0.5));
+    // Such audits take so long that they would overlap forever, and the end of the faults waits for all of them.
+    let may_lose_key = !is_damaged && !may_wait && !world.faults_stopped.is_cancelled();
+    let faulty_key_store = key_store.clone().filter(|_| may_lose_key && world.random.draw_bool(0.5));
     world.tasks.spawn(inspect_stores(world, store, key_store, server_damage, async move |engine| {
         if let Some(key_store) = faulty_key_store
             && let Err(error) = run_without_key(&task_world, &engine, &key_store, &record).await

@@ -228,8 +228,7 @@ pub async fn run_without_key(
     if check_discard(engine, &record.name).await? {
         world.recorder.record_event("oracle.disk_waited_for_key", &record.name);
     }
-    let host_names = Vec::from_iter(world.hosts.lock().iter().map(|host| host.name.clone()));
-    let result = engine.abandon_logs(&world.random.choose(&host_names)).await;
+    let result = engine.abandon_logs(&format!("host-{}", world.random.draw(0..world.scenario.host_count))).await;
     ensure!(result.iter().all(Vec::is_empty), "a log was abandoned: {result:?}");
     collect_garbage(engine).await?;
     key_store.set_object(&key, bytes);
