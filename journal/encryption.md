@@ -39,3 +39,4 @@ Each of the models' seven rules was removed from the engine in turn, and its tes
 seeds with tenants fail too.
 
 The simulator found that a fork for a tenant with a lost record failed with `not_found`. It now checks the tenant's marker, and fails with `key_unavailable`.
+It also found that fsck reported the slots of a log as missing if a repair deleted them during the check. That race predates keys, but was far rarer.

@@ -269,7 +269,7 @@ fn check_result(
             ensure!(is_expected, "{mode:?} wake failed: {error:?}");
             // If this wake ended an attachment, the wake or deletion that defeated it would have done so too. A key can
             // vanish after that step, though.
-            may_have_effect = mode == WakeMode::Force && error.kind == ErrorKind::KeyUnavailable;
+            may_have_effect = mode == WakeMode::Force && is_key_error_expected(world, record, error);
         }
         (DiskRequest::Sleep { attachment_id, .. }, ..) => {
             world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);

@@ -117,10 +117,13 @@ pub fn choose_tenant(world: &World) -> Option<String> {
 
 /// Returns whether `error`, which names the disk `record`, is due to a fault of that disk's own key.
 pub fn is_key_error_expected(world: &World, record: &DiskRecord, error: &ApiError) -> bool {
-    let Some(tenants) = world.tenants.as_ref().filter(|_| error.kind == ErrorKind::KeyUnavailable) else {
-        return false;
+    let Some(tenants) = &world.tenants else { return false };
+    let is_outage = match error.kind {
+        ErrorKind::KeyUnavailable => error.message.contains("cannot load the key of tenant"),
+        // Unlike a first takeover, the repair that follows a missing key does not wait for the log's servers or stores.
+        ErrorKind::LogUnavailable => true,
+        _ => return false,
     };
-    let is_outage = error.message.contains("cannot load the key of tenant");
     let disk_tenants = tenants.disk_tenants.lock();
     disk_tenants.iter().any(|(name, tenant)| *name == record.name && (is_outage || tenant.as_str() == VOLATILE_TENANT))
 }

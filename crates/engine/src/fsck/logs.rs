@@ -214,8 +214,16 @@ impl LogChecker<'_> {
     /// Returns `None` once the log has released all of the disks.
     async fn read_descriptor_if_needed(&self) -> Result<Option<LogDescriptor>> {
         let descriptor = self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await?.descriptor;
+        let is_held = |key: DiskKey| async move {
+            let stored = self.fsck.heads.read_existing_head(REQUESTER, &key).await;
+            stored.ok().is_none_or(|stored| is_held_by(&stored.head, self.log_id))
+        };
         let is_needed = match &descriptor.state {
-            LogState::Recovered(outcome) => outcome.damaged_disks.iter().any(|key| self.disks.contains(key)),
+            // A repair leaves a disk in this list, and then deletes the slots.
+            LogState::Recovered(outcome) => {
+                let keys = Vec::from_iter(outcome.damaged_disks.iter().filter(|key| self.disks.contains(key)).cloned());
+                stream::iter(keys).map(is_held).buffered(CONCURRENT_HEAD_READS).any(std::future::ready).await
+            }
             LogState::Active | LogState::Sealing => true,
         };
         Ok(is_needed.then_some(descriptor))

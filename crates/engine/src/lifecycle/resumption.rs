@@ -36,7 +36,13 @@ async fn open_disk(manager: &DiskManager, name: &DiskName, journal: WriteJournal
             return Err(describe_end());
         }
         // An unavailable key postpones the resumption before it has changed the head.
-        let keys = manager.packs.keys.load_disk_keys(&current.head).await?;
+        let keys = match manager.packs.keys.load_disk_keys(&current.head).await {
+            // A final refusal removes the journal, which is plaintext.
+            Err(error) if manager.packs.keys.is_tenant_destroyed(&current.head).await => {
+                return Err(EngineError::Conflict(error.to_string()));
+            }
+            result => result?,
+        };
         if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
             // Rule `SkipLeaseOnlyOfJournalOwner`: only a process with this journal has held the disk with `attachment`.
             manager.recoverer.record_exited_writer(holder.log_id);

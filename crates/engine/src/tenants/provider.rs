@@ -192,6 +192,13 @@ impl KeyProvider {
         self.load_keys(disk_id, tenant, Purpose::Takeover).await
     }
 
+    /// Returns whether the key store shows that the keys of `head` can never return.
+    pub(crate) async fn is_tenant_destroyed(&self, head: &Head) -> bool {
+        let (Some(store), Some(tenant)) = (&self.store, &head.tenant) else { return false };
+        let record = store.read_tenant(&tenant.name, SHORT_TIMEOUT).await.ok().flatten();
+        record.is_some_and(|record| (record.id, record.state) == (tenant.id, TenantState::Destroyed))
+    }
+
     /// Returns the tenant `name` for a new disk. `parent` is `Some` for a fork, and has the tenant of its parent.
     pub(crate) async fn resolve_tenant(
         &self,

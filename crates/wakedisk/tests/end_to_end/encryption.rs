@@ -16,6 +16,7 @@ use wakedisk_store::{Backend, PutCondition};
 
 use crate::fixture::*;
 use crate::local_cluster::read_json;
+use crate::restart::{assert_refused, connect_client, wait_until_resumed};
 
 const BLOCK_SIZE: usize = 4096;
 const PLAIN_MARKER: &[u8] = b"Public:7f3a91c2e5d04b68";
@@ -53,7 +54,8 @@ fn generate_blocks(marker: &[u8], count: usize) -> Bytes {
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let list_entry = |entry: fs::DirEntry| match entry.file_type() {
-        Ok(kind) if kind.is_dir() => list_files(&entry.path()),
+        // Write journals are plaintext, and always in tmpfs.
+        Ok(kind) if kind.is_dir() && entry.file_name() != "journals" => list_files(&entry.path()),
         Ok(kind) if kind.is_file() => vec![entry.path()],
         _ => Vec::new(),
     };
@@ -223,26 +225,26 @@ async fn flush_survives_the_loss_of_its_host_while_its_key_is_missing() {
 async fn destroys_only_a_disabled_tenant_with_the_given_id() {
     let host_args = ["--tenant-destroy-delay=0", "--require-encryption"].map(str::to_owned).to_vec();
     let fixture = start_fixture(ClusterConfig { host_args, ..create_config(1) }).await;
-    let assert_refused = |line: &str, expected| assert_fails_with(&mut build_command(&fixture, 0, line), expected);
-    assert_refused("create plain --size 1G", "require-encryption");
-    assert_refused("create disk --size 1G --tenant acme", "does not exist");
+    let assert_fails = |line: &str, expected| assert_fails_with(&mut build_command(&fixture, 0, line), expected);
+    assert_fails("create plain --size 1G", "require-encryption");
+    assert_fails("create disk --size 1G --tenant acme", "does not exist");
     let mut ids = Vec::new();
     for name in ["acme", "acne"] {
         let tenant = read_json(&mut build_command(&fixture, 0, &format!("tenant create {name}")));
         ids.push(tenant["id"].as_str().unwrap().to_owned());
         run_client(&fixture, 0, &format!("create {name} --size 1G --tenant {name}"));
         connect_disk(&fixture, name, 0).await.write(0, name.into()).await.unwrap();
-        assert_refused(&format!("tenant destroy {name} --id {}", ids.last().unwrap()), "tenant disable");
+        assert_fails(&format!("tenant destroy {name} --id {}", ids.last().unwrap()), "tenant disable");
         run_client(&fixture, 0, &format!("tenant disable {name}"));
-        assert_refused(&format!("wake {name}"), "is disabled");
+        assert_fails(&format!("wake {name}"), "is disabled");
     }
-    assert_refused("create fork --from acme --tenant acne", "is disabled");
-    assert_refused(&format!("tenant destroy acne --id {}", ids[0]), "is unchanged");
+    assert_fails("create fork --from acme --tenant acne", "is disabled");
+    assert_fails(&format!("tenant destroy acne --id {}", ids[0]), "is unchanged");
     for _ in 0..2 {
         run_client(&fixture, 0, &format!("tenant destroy acme --id {}", ids[0]));
     }
     for command_line in ["tenant enable acme", "tenant create acme", "tenant rotate acme", "wake acme"] {
-        assert_refused(command_line, "is destroyed");
+        assert_fails(command_line, "is destroyed");
     }
     run_client(&fixture, 0, "delete acme --purge");
     run_client(&fixture, 0, "tenant enable acne");
@@ -301,4 +303,40 @@ async fn master_key_command_supplies_the_key_and_the_host_writes_no_core_dump() 
     rustix::process::prlimit(pid, Resource::Core, Rlimit { current: limit, maximum: limit }).ok();
     process.send_signal(Signal::ABORT).unwrap();
     assert!(!process.wait_for_exit(TIMEOUT).await.unwrap().core_dumped());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_keeps_a_write_journal_until_its_key_returns_or_is_destroyed() {
+    let host_args = vec!["--tenant-destroy-delay=0".to_owned()];
+    let fixture = start_fixture(ClusterConfig { host_args, ..create_config(1) }).await;
+    let (host, key_store) = (fixture.get_host(0), fixture.cluster.get_key_store_access().connect().unwrap());
+    let id = host.client().create_tenant("acme", false).await.unwrap().tenant.id;
+    run_client(&fixture, 0, "create disk --size 1G --tenant acme");
+    let attachment = host.client().wake_disk("disk", &Default::default()).await.unwrap();
+    let record = key_store.get("tenants/acme", None).await.unwrap().bytes;
+    for is_graceful in [false, true] {
+        let client = connect_client(&attachment).await;
+        client.write(0, generate_blocks(SECRET_MARKER, 1)).await.unwrap();
+        client.flush().await.unwrap();
+        let data = generate_blocks(SECRET_MARKER, 2);
+        client.write(0, data.clone()).await.unwrap();
+        key_store.delete(&["tenants/acme".to_owned()]).await.unwrap();
+        if is_graceful {
+            host.terminate().await.unwrap();
+        }
+        host.restart().await.unwrap();
+        assert_refused(&attachment);
+        key_store.put("tenants/acme", vec![record.clone()], PutCondition::Absent).await.unwrap();
+        wait_until_resumed(&fixture, &attachment).await;
+        assert_eq!(connect_client(&attachment).await.read(0, data.len()).await.unwrap(), data);
+    }
+
+    host.kill();
+    let peer = fixture.cluster.add_host(&[]).await.unwrap();
+    peer.client().disable_tenant("acme").await.unwrap();
+    host.restart().await.unwrap();
+    assert_eq!(host.list_journals().len(), 1);
+    peer.client().destroy_tenant("acme", &id).await.unwrap();
+    wait_until("the removal of the journal", async || host.list_journals().is_empty()).await;
+    run_client(&fixture, 0, "delete disk --purge");
 }

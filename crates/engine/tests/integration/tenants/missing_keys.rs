@@ -237,3 +237,29 @@ async fn hand_over_needs_no_key_store() {
     adopted.flush().await.unwrap();
     assert!(matches!(new.create_tenant_disk("second", Some("acme")).await, Err(EngineError::KeyUnavailable(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn fsck_ignores_a_log_that_is_deleted_after_the_return_of_a_key() {
+    let (cluster, kind) = (create_cluster(), LogKind::MainBucket);
+    let (holder, host) = (kind.start_host(&cluster).await, kind.start_host(&cluster).await);
+    flush_blocks(&mut Image::default(), &*holder.wake_tenant_disk("acme").await, 0..8).await;
+    let prefix = format!("logs/{}/0", holder.engine.get_receiving_log().await.id());
+    sleep_seconds(3).await;
+    let record = cluster.key_store.get_object(RECORD_KEY);
+    cluster.key_store.set_object(RECORD_KEY, None);
+    holder.process.crash();
+    sleep_seconds(100).await;
+
+    let checker = kind.start_host(&cluster).await;
+    let gate = checker.hold_requests(Method::List, &prefix);
+    let repair_disk = async {
+        gate.wait_until_reached().await;
+        cluster.key_store.set_object(RECORD_KEY, record);
+        let initial_count = cluster.count_objects(&prefix);
+        host.wake_disk("acme").await;
+        sleep_seconds(5).await;
+        assert!(cluster.count_objects(&prefix) < initial_count);
+        gate.open();
+    };
+    assert_eq!(tokio::join!(checker.check_disks(), repair_disk).0.problems, [""; 0]);
+}
