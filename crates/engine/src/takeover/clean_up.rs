@@ -8,20 +8,25 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
+use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::Recoverer;
 use super::seal::{HEADER_READS_PER_LANE, MAX_SEAL_SIZE};
 use crate::bucket::{Precondition, SlotId};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::is_held_by;
+
+/// The delay between two checks of a log that is held for a key doubles within these limits.
+const MIN_REPAIR_DELAY: Duration = Duration::from_secs(2);
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CleanUp {
     MainBucket,
     LogStores,
+    KeyRepair,
 }
 
 pub(super) type CleanUpKey = (LogId, CleanUp);
@@ -53,6 +58,7 @@ impl Recoverer {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
         if self.is_log_needed(log_id, &descriptor).await {
+            self.start_key_repair(log_id, &descriptor);
             self.slots.delete_log_marker(Class::Gc, log_id).await;
             return Ok(());
         }
@@ -67,6 +73,43 @@ impl Recoverer {
         }
         self.run_once((log_id, CleanUp::MainBucket), self.clean_up_main_bucket(Class::Gc, log_id, outcome)).await;
         Ok(())
+    }
+
+    /// Releases the disks of tenants that `descriptor` lists as damaged, in the background, once their keys are back. Until
+    /// then their last flushes may be only on log servers.
+    pub(super) fn start_key_repair(self: &Arc<Self>, log_id: LogId, descriptor: &LogDescriptor) {
+        let LogState::Recovered(outcome) = &descriptor.state else { return };
+        if descriptor.is_abandoned || outcome.damaged_disks.is_empty() || !self.packs.keys.has_key_store() {
+            return;
+        }
+        let (recoverer, keys) = (self.clone(), outcome.damaged_disks.clone());
+        self.supervisor.spawn_task("log clean-up", async move {
+            recoverer.run_once((log_id, CleanUp::KeyRepair), recoverer.repair_with_keys(log_id, keys)).await;
+        });
+    }
+
+    /// Returns once no disk of a tenant among `keys` waits for its key. A later sweep tries one with other damage again.
+    async fn repair_with_keys(self: &Arc<Self>, log_id: LogId, mut keys: Vec<DiskKey>) {
+        let mut delay = MIN_REPAIR_DELAY;
+        while !keys.is_empty() {
+            tokio::time::sleep(self.environment.add_jitter(delay)).await;
+            delay = (delay * 2).min(MAX_REPAIR_DELAY);
+            for key in std::mem::take(&mut keys) {
+                let Ok(stored) = self.heads.read_existing_head(Class::Gc.into(), &key).await else { continue };
+                let (head, provider) = (&stored.head, &self.packs.keys);
+                if head.tenant.is_none() || !is_held_by(head, log_id) {
+                    continue;
+                }
+                let is_waiting = match provider.load_record_keys(head.id, head.tenant.as_ref()).await {
+                    Ok(_held_keys) => matches!(
+                        self.repair_disk(log_id, &key).await,
+                        Err(EngineError::KeyUnavailable(_) | EngineError::LogUnavailable(_))
+                    ),
+                    Err(_) => !provider.is_tenant_destroyed(head).await,
+                };
+                keys.extend(is_waiting.then_some(key));
+            }
+        }
     }
 
     /// `log_id` is `Recovered`, and holds no disk. A repetition has no effect.

@@ -45,6 +45,7 @@ impl Recoverer {
         // A log store also has the logs of other copies of the main bucket.
         for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
             if self.is_log_needed(log_id, &descriptor).await {
+                self.start_key_repair(log_id, &descriptor);
                 continue;
             }
             self.start_clean_up(log_id);

@@ -86,21 +86,23 @@ fn check_master_keys(record: &MasterKeyRecord, master_keys: &[Arc<SecretKey>]) -
 }
 
 impl KeyStore {
-    /// Fails for a wrong master key, and for a store that rejects reads. An outage must not keep a host from starting, and
+    /// Fails only for a wrong master key. A failure of the key store must not keep other disks' guests from resuming, and
     /// a wrong key that it hides can neither read nor write a record.
     pub async fn open(access: KeyStoreAccess, environment: Arc<dyn Environment>) -> Result<Arc<Self>> {
         let KeyStoreAccess { backend, master_keys } = access;
         let store = Self { backend, environment, master_keys: master_keys.clone().into(), is_probed: OnceCell::new() };
         match store.get_object(MASTER_KEY_RECORD_KEY, START_TIMEOUT).await {
-            Ok(Some((bytes, _))) => check_master_keys(&decode_record(MASTER_KEY_RECORD_KEY, &bytes)?, &master_keys)?,
+            Ok(Some((bytes, _))) => match decode_record(MASTER_KEY_RECORD_KEY, &bytes) {
+                Ok(record) => check_master_keys(&record, &master_keys)?,
+                Err(error) => tracing::error!(%error, "the master key is unverified"),
+            },
             Ok(None) => match store.ensure_master_key_record().await {
                 Err(error @ EngineError::Store(_)) => {
                     tracing::info!(%error, "this host cannot initialize the key store")
                 }
                 result => drop(result?),
             },
-            Err(error @ StoreError::Rejected(_)) => return Err(describe_failure(error)),
-            Err(error) => tracing::warn!(%error, "the key store does not answer, so the master key is unverified"),
+            Err(error) => tracing::error!(%error, "the key store fails, so the master key is unverified"),
         }
         Ok(Arc::new(store))
     }

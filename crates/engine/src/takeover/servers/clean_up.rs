@@ -57,7 +57,7 @@ impl Recoverer {
 
     /// Returns the number of logs that it has examined. It asks only the servers in this host's settings: the address of
     /// another log's server may belong to someone else by now, who must not get the token.
-    pub(in crate::takeover) async fn sweep_streams(&self) -> usize {
+    pub(in crate::takeover) async fn sweep_streams(self: &Arc<Self>) -> usize {
         let list_streams = async |url: &String| {
             let client = self.log_servers.connect(url).ok()?;
             let summaries =
@@ -76,9 +76,12 @@ impl Recoverer {
     }
 
     /// Rule `DeleteOnlyDroppedGroups`. Without a descriptor, `streams` stay: it may be restored.
-    async fn sweep_log_streams(&self, log_id: LogId, mut streams: ListedStreams) {
+    async fn sweep_log_streams(self: &Arc<Self>, log_id: LogId, mut streams: ListedStreams) {
         let Ok(stored) = self.descriptors.read_descriptor(Class::Gc, log_id).await else { return };
         let is_released = !self.is_log_needed(log_id, &stored.descriptor).await;
+        if !is_released {
+            self.start_key_repair(log_id, &stored.descriptor);
+        }
         streams.retain(|(_, stream)| is_released || stored.descriptor.has_dropped_server_group(stream.group_number));
         join_all(streams.iter().map(|(client, stream)| delete_stream(client, *stream))).await;
     }

@@ -263,3 +263,31 @@ async fn fsck_ignores_a_log_that_is_deleted_after_the_return_of_a_key() {
     };
     assert_eq!(tokio::join!(checker.check_disks(), repair_disk).0.problems, [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn held_disk_is_released_without_a_wake_once_its_key_returns() {
+    for kind in LogKind::ALL {
+        let (cluster, mut image) = (kind.create_cluster(), Image::default());
+        let (holder, host) = (kind.start_host(&cluster).await, kind.start_host(&cluster).await);
+        flush_blocks(&mut image, &*holder.wake_tenant_disk("acme").await, 0..8).await;
+        let record = cluster.key_store.get_object(RECORD_KEY);
+        cluster.key_store.set_object(RECORD_KEY, None);
+        holder.process.crash();
+        let get_generation = async || host.engine.get_disk_info(&parse_name("acme")).await.unwrap().generation;
+        sleep_seconds(300).await;
+        assert_eq!(get_generation().await, 0, "kind={kind:?}");
+        cluster.key_store.set_object(RECORD_KEY, record);
+        sleep_seconds(70).await;
+        assert_eq!(get_generation().await, 1, "kind={kind:?}");
+        image.assert_equal(&*host.wake_disk("acme").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_starts_although_the_record_of_the_master_key_is_damaged() {
+    let cluster = create_cluster();
+    cluster.key_store.set_object("master-key", Some(Bytes::from_static(&[5; 64])));
+    let host = cluster.start_host().await;
+    host.create_awake_disk("plain").await;
+    assert_key_unavailable(host.engine.tenants.create_tenant(&parse_name("acme"), false, None).await, "unreadable");
+}
