@@ -40,3 +40,8 @@ seeds with tenants fail too.
 
 The simulator found that a fork for a tenant with a lost record failed with `not_found`. It now checks the tenant's marker, and fails with `key_unavailable`.
 It also found that fsck reported the slots of a log as missing if a repair deleted them during the check. That race predates keys, but was far rarer.
+
+## Cost
+
+[The figures](../docs/benchmarks.md#encryption) miss the target on log servers, where the median flush takes 15% longer, and probably for warm reads. Neither
+has been profiled. The first suspects are the second pass over each block that a cache hit makes, and the encryption of cache inserts, which competes with flushes.
