@@ -9,6 +9,7 @@
    with enough log servers and store shards that their links are at most half full.
 2. Does one host's peak of 20,000 flushes/s still collapse on separate machines, and how many hosts do three log servers carry? About 20 machines.
 3. When a third of 300 hosts stop, are all disks readable within 10 s, and is no live host taken over? Three hosts share each machine of the first fleet.
+4. Do uploads delay appends to log servers on a full link? A host, three servers and a store, since a shared machine's noise hides the answer.
 
 ## Method
 
@@ -53,7 +54,7 @@ descriptors; the three hosts that finished it were right, as were all 16,000 dis
    Checkpoints do slow down, so memory filled, and the writes of at least 15 survivors waited for 5 to 9 s.
 2. **A group of two never replaces a slow server.** A member counts as slow only while the others are a punctual quorum. One server's syncs took 7 ms, and the seven hosts with the worst p99, up to 13 s, included six of its eleven. They sent
    up to half of their flushes to the throttled bucket, for 20 s, while eleven other servers of its zone worked.
-3. **Any change of a group checkpoints all 800 disks within 5 s.** Hosts that start together all choose the servers that looked emptiest, so these had 0 to 23 hosts. With 216 replacements of slow members, that caused
+3. **Any change of a group checkpoints all 800 disks within 5 s.** Ten servers were still allocating their journals when the hosts started, so servers had 0 to 23 hosts; I first blamed the hosts' choice for that. The moves, and 216 replacements of slow members, caused
    14,000 PUTs/s at the start of the load. The loss of the zone added 66,000 checkpoints to the takeovers' requests.
 4. **A recovered disk takes 6.1 accepted PUTs and 13 GETs.** Without throttling, among 9 and 20 hosts, the last disk still took 11 to 13 s.
 

@@ -139,4 +139,6 @@ class WholeJob(Flush):
             Thread(target=links.record_round_trips, args=arguments, daemon=True).start()
         self.stop_processes_if_lost(machine, self.index, self.host_names)
         machine.wait_until(self.times["verification"] - HOST_START_SECONDS)
-        machine.start_host("reader", "--gc-rate 0", args.host_binary)
+        # The copies of all readers' requests would exceed the shards' descriptors.
+        reader_options = "--gc-rate 0 --read-hedge-count 1 --write-hedge-count 1"
+        machine.start_host("reader", reader_options, args.host_binary)

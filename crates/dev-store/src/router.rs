@@ -25,6 +25,8 @@ use crate::shard::{SECONDARY_HEADER, SHARD_HEADER, Shard, get_shard_index};
 use crate::{ControlClient, Counters};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For each shard. A shard has the idle connections of all routers, and accepts none while those use up its descriptors.
+const MAX_IDLE_CONNECTION_COUNT: usize = 64;
 
 pub(crate) struct Router {
     shards: Vec<Authority>,
@@ -41,7 +43,10 @@ impl Router {
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         Ok(Self {
             shards,
-            client: Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector),
+            client: Client::builder(TokioExecutor::new())
+                .pool_timer(TokioTimer::new())
+                .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+                .build(connector),
         })
     }
 

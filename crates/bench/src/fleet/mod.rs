@@ -58,8 +58,8 @@ pub struct FleetArgs {
     /// Multiplies the rates after the loss, so that the remaining hosts carry the whole load
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = |text: &str| parse_number(text, 0.001, 1e3))]
     recovery_factor: f64,
-    /// Repeat ordinary wakes on the --standby-api hosts instead of forcing them
-    #[arg(long, requires = "standby_urls")]
+    /// With --standby-api, repeat ordinary wakes instead of forcing them
+    #[arg(long)]
     no_force: bool,
     /// Sandboxes per second that are forked, woken, written, put to sleep and purged during the load
     #[arg(long, value_name = "RATE", default_value_t = 0.0, value_parser = |text: &str| parse_number(text, 0.0, 1e3))]
@@ -206,9 +206,6 @@ impl Job {
             phase.run_operations(guests.iter().map(read_back), CONCURRENCY, self.schedule.deadline, report).await?;
         let check = check_history(&self.recorder.get_history()).into_result()?;
         report.add_value("verified_block_count", check.read_block_count as f64);
-        // The takeover of a live host makes it re-attach its disks, which takes an epoch.
-        let reattached = guests.iter().zip(&readers).filter(|(guest, reader)| reader.disk.epoch > guest.disk.epoch + 1);
-        report.add_value("reattached_disk_count", reattached.count() as f64);
         Ok(readers)
     }
 
