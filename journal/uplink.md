@@ -165,3 +165,17 @@ The two do not interact: there are two separate losses, and 0.87 × 0.78 is the 
 started at 2 MB and grew by little more than a tenth per PUT latency, so a write waited up to 2 s at the start of a burst.
 The ACK window shrank whenever its feedback came later than 3 ms, which happens when the CPUs are busy. Now the response
 window starts open and closes only once uploads have queued, and the gate shrinks only for a standing, shared queue.
+
+## Appends to log servers
+
+Appends do not pass the gate. On separate machines, with the host's link limited to 500 Mbit/s and 4,000 flushes/s taking 60% of it, two bulk writers raised the flush p50 from 8.7 to 37 ms,
+and the window stood at 0.8 to 1.1 MB. The search for the target was the cause: a larger window delivered more, by taking it from the appends.
+
+| Option | Result |
+|---|---|
+| Pass appends through the gate | Not built. It puts a process-wide lock and reads of `TCP_INFO` on the path of every flush |
+| No search while a host has log servers | Not built. With jitter it halves the uploads, as above, and checkpoints must keep pace |
+| **Count the appends' acknowledged bytes in the rates that the search compares** | Chosen. It costs an atomic addition for each answer |
+
+In the unit tests' model of 1 Gbit/s and 2 ms, appends that need 60% of the link, with 5 ms of their rate in flight, got 16% before and all of it now. Without that limit in flight they
+always got it, but behind a window of 11 MB instead of 220 kB. With only 4 ms in flight they still get 53%, since the queue's target of 2 ms is added to the round trip.

@@ -22,15 +22,15 @@ const STALL_TICK_COUNT: u32 = 3;
 pub(super) enum MemberFault {
     /// It has answered nothing for this many ticks.
     Silent(u32),
-    /// It answers, but later than the quorum of the others.
+    /// It answers, but later than all others.
     Slow,
 }
 
-/// Counts a member's checks and small batches.
-#[derive(Default, Clone, Copy)]
-struct RequestCounts {
-    sent: u64,
-    answered: u64,
+/// Counts a member's unanswered checks and small batches. Their answers arrive in any order.
+#[derive(Default)]
+struct UnansweredCounts {
+    since_last_tick: u64,
+    before_last_tick: u64,
 }
 
 pub(super) struct Member {
@@ -38,41 +38,54 @@ pub(super) struct Member {
     pub published: ServerMember,
     /// It gets no further request. That is final, since it may lack batches.
     pub has_failed: bool,
-    counts: RequestCounts,
-    counts_at_last_tick: RequestCounts,
+    /// The next group has another server of its zone. It gets requests until then, since a group of two needs it.
+    pub is_slow: bool,
+    unanswered: UnansweredCounts,
+    has_answered_since_tick: bool,
+    tick_number: u64,
     lag_score: u32,
     silent_tick_count: u32,
 }
 
 impl Member {
     pub fn new(server_index: usize, published: ServerMember) -> Self {
-        let (counts, counts_at_last_tick) = Default::default();
         Self {
             server_index,
             published,
             has_failed: false,
-            counts,
-            counts_at_last_tick,
+            is_slow: false,
+            unanswered: UnansweredCounts::default(),
+            has_answered_since_tick: false,
+            tick_number: 0,
             lag_score: 0,
             silent_tick_count: 0,
         }
     }
 
-    pub fn record_request(&mut self) {
-        self.counts.sent += 1;
+    /// Returns the `tick_number` for [`Self::record_answer`].
+    pub fn record_request(&mut self) -> u64 {
+        self.unanswered.since_last_tick += 1;
+        self.tick_number
     }
 
-    pub fn record_answer(&mut self) {
-        self.counts.answered += 1;
+    pub fn record_answer(&mut self, tick_number: u64) {
+        let UnansweredCounts { since_last_tick, before_last_tick } = &mut self.unanswered;
+        *if tick_number == self.tick_number { since_last_tick } else { before_last_tick } -= 1;
+        self.has_answered_since_tick = true;
+    }
+
+    fn start_tick(&mut self) {
+        self.unanswered.before_last_tick += std::mem::take(&mut self.unanswered.since_last_tick);
+        (self.has_answered_since_tick, self.tick_number) = (false, self.tick_number + 1);
     }
 
     /// Returns whether a request from before the last tick is unanswered.
     fn is_late(&self) -> bool {
-        self.counts.answered < self.counts_at_last_tick.sent
+        self.unanswered.before_last_tick > 0
     }
 
     fn is_silent(&self) -> bool {
-        self.is_late() && self.counts.answered == self.counts_at_last_tick.answered
+        self.is_late() && !self.has_answered_since_tick
     }
 }
 
@@ -164,20 +177,21 @@ impl Group {
     /// one. `has_requests` says whether a check or a small batch waits for its quorum.
     pub fn record_tick(&mut self, has_requests: bool) -> Vec<(usize, MemberFault)> {
         self.stalled_tick_count = if has_requests { self.stalled_tick_count.saturating_add(1) } else { 0 };
-        let is_quorum = |is_excluded: fn(&Member) -> bool| {
-            self.iter_working_members().filter(|member| !is_excluded(member)).count() >= SERVER_WRITE_QUORUM
+        let is_one_member_late = self.iter_working_members().filter(|member| member.is_late()).count() == 1;
+        let answering_count = self.iter_working_members().filter(|member| !member.is_silent()).count();
+        let max_silent_count = if answering_count >= SERVER_WRITE_QUORUM {
+            MAX_LAGGING_TICK_COUNT
+        } else {
+            MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM
         };
-        let is_quorum_punctual = is_quorum(Member::is_late);
-        let max_silent_count =
-            if is_quorum(Member::is_silent) { MAX_LAGGING_TICK_COUNT } else { MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM };
         let mut faults = Vec::new();
         for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
             member.silent_tick_count = if member.is_silent() { member.silent_tick_count + 1 } else { 0 };
-            member.lag_score = match member.is_late() && is_quorum_punctual {
+            member.lag_score = match member.is_late() && is_one_member_late {
                 true => member.lag_score + LAG_WEIGHT,
                 false => member.lag_score.saturating_sub(1),
             };
-            member.counts_at_last_tick = member.counts;
+            member.start_tick();
             if member.silent_tick_count >= max_silent_count {
                 faults.push((index, MemberFault::Silent(member.silent_tick_count)));
             } else if member.lag_score >= LAG_WEIGHT * MAX_LAGGING_TICK_COUNT {

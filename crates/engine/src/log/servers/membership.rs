@@ -50,8 +50,8 @@ impl ServerLog {
         }
         let active = state.get_active_group();
         let working_members = active.into_iter().flat_map(Group::iter_working_members);
-        let members =
-            Vec::from_iter(working_members.map(|member| (member.published.zone.clone(), member.server_index)));
+        let kept_members = working_members.filter(|member| !member.is_slow);
+        let members = Vec::from_iter(kept_members.map(|member| (member.published.zone.clone(), member.server_index)));
         let selected = self.pool.select_servers(&members, is_rebalancing, || log.environment.generate_random());
         let is_unchanged = active.is_some_and(|group| group.members.len() == members.len())
             && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));

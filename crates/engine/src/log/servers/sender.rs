@@ -78,6 +78,7 @@ impl ServerLog {
 
     fn transmit_request(&self, log: &Log, Transmission { targets, batch }: Transmission) {
         let group_number = targets[0].group_number;
+        let byte_count = batch.iter().flat_map(|(.., records)| records).map(|record| record.len() as u64).sum();
         let batch = batch.map(|(number, entries, records)| {
             let index = encode_batch_index(BatchId { log_id: log.id, group_number, number }, &entries);
             log_protocol::Batch::new(number, index, records)
@@ -91,7 +92,10 @@ impl ServerLog {
                 None => Request::Check { stream, incarnation },
             };
             let this = self.to_arc();
-            let handler = Box::new(move |answer| this.handle_answer(target, answer));
+            let handler = Box::new(move |answer: LogServerResult<Response>| {
+                wakedisk_store::record_appended_bytes(if answer.is_ok() { byte_count } else { 0 });
+                this.handle_answer(target, answer);
+            });
             if let Err(error) = self.pool.servers[target.server_index].client.send_request(request, handler) {
                 self.handle_answer(target, Err(error));
             }
@@ -140,16 +144,31 @@ impl ServerLog {
             sleep(TICK).await;
             // Answers that wait behind a backlog of guests must not count against the servers.
             self.pool.servers.iter().for_each(|server| server.client.poll_responses());
-            for (group_number, member_index, cause) in self.record_tick(&log) {
-                self.exclude_member(group_number, member_index, cause);
+            for (group_number, member_index, fault) in self.record_tick(&log) {
+                match fault {
+                    MemberFault::Silent(tick_count) => {
+                        let cause = format!("it has not answered for {:?}", TICK * tick_count);
+                        self.exclude_member(group_number, member_index, cause);
+                    }
+                    MemberFault::Slow => self.replace_slow_member(group_number, member_index),
+                }
             }
             self.send_requests(&log);
         }
     }
 
-    /// Returns the group, index and fault of each member to exclude. A slow member stays unless its zone has another
-    /// server, since a group of two waits for the slower of the others.
-    fn record_tick(&self, log: &Log) -> Vec<(u32, usize, String)> {
+    /// A slow member stays unless its zone has another server, since a group without it waits for the slower of the others.
+    fn replace_slow_member(&self, group_number: u32, member_index: usize) {
+        let has_replacement = |server_index| self.pool.has_replacement(server_index);
+        let server_index = self.state.lock().mark_member_slow(group_number, member_index, has_replacement);
+        if let Some(server_index) = server_index {
+            let cause = format!("its answers keep taking more than {TICK:?}, unlike those of the other servers");
+            self.pool.record_failure(server_index, cause);
+        }
+    }
+
+    /// Returns the group, index and fault of each member that has one.
+    fn record_tick(&self, log: &Log) -> Vec<(u32, usize, MemberFault)> {
         let (mut queue, mut state, now) = (log.queue.lock(), self.state.lock(), Instant::now());
         if log.get_remaining_lease_time() <= log.config.get_commit_lease_duration() * 4 / 5 {
             queue.request_empty_batch();
@@ -161,18 +180,8 @@ impl ServerLog {
                 (!must_spill(log, byte_count, route.is_large) && state.is_writable(route.is_large)).then_some(route)
             });
         }
-        let describe_fault = |(member_index, fault): (usize, MemberFault)| {
-            let group = state.get_active_group()?;
-            let cause = match fault {
-                MemberFault::Silent(tick_count) => format!("it has not answered for {:?}", TICK * tick_count),
-                MemberFault::Slow if self.pool.has_replacement(group.members[member_index].server_index) => {
-                    format!("its answers keep taking more than {TICK:?}, unlike those of the other servers")
-                }
-                MemberFault::Slow => return None,
-            };
-            Some((group.number, member_index, cause))
-        };
-        faults.into_iter().filter_map(describe_fault).collect()
+        let add_group = |(member_index, fault)| Some((state.get_active_group()?.number, member_index, fault));
+        faults.into_iter().filter_map(add_group).collect()
     }
 }
 

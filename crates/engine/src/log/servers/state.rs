@@ -39,7 +39,8 @@ pub(super) enum RequestKind {
 #[derive(Clone, Copy)]
 pub(super) struct Target {
     pub number: RequestNumber,
-    pub kind: RequestKind,
+    /// The member's at the time of the request. `None` for a large batch, whose time says nothing about the member.
+    tick_number: Option<u64>,
     pub group_number: u32,
     pub member_index: usize,
     pub server_index: usize,
@@ -165,11 +166,9 @@ impl ServerState {
         };
         let mut targets = Targets::new();
         for (member_index, member) in group.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
-            if kind != RequestKind::LargeBatch {
-                member.record_request();
-            }
+            let tick_number = (kind != RequestKind::LargeBatch).then(|| member.record_request());
             let (server_index, incarnation) = (member.server_index, member.published.incarnation);
-            targets.push(Target { number, kind, group_number, member_index, server_index, incarnation });
+            targets.push(Target { number, tick_number, group_number, member_index, server_index, incarnation });
         }
         self.requests.push(PendingRequest {
             number,
@@ -190,8 +189,8 @@ impl ServerState {
     /// `CountDistinctServers` and `CountOnlyPublishedIncarnations`: each target has another published incarnation.
     pub fn record_answer(&mut self, target: Target, is_success: bool) -> Option<Outcome> {
         let group = self.groups.iter_mut().find(|group| group.number == target.group_number)?;
-        if target.kind != RequestKind::LargeBatch {
-            group.members[target.member_index].record_answer();
+        if let Some(tick_number) = target.tick_number {
+            group.members[target.member_index].record_answer(tick_number);
         }
         let index = self.requests.iter().position(|request| request.number == target.number)?;
         let request = &mut self.requests[index];
@@ -222,6 +221,19 @@ impl ServerState {
             self.replace_active_group(None);
         }
         server_index
+    }
+
+    /// Leaves a member out of the next group if the index of its server satisfies `has_replacement`. Returns that index
+    /// if this call has marked the member.
+    pub fn mark_member_slow(
+        &mut self,
+        group_number: u32,
+        member_index: usize,
+        has_replacement: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let member = &mut self.find_group(group_number)?.members[member_index];
+        let is_marked = has_replacement(member.server_index) && !std::mem::replace(&mut member.is_slow, true);
+        is_marked.then_some(member.server_index)
     }
 
     /// Passes the batches that have become overdue to `redirect_batch`. Returns the faults of the active group's members.

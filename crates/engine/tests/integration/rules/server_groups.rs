@@ -57,6 +57,21 @@ async fn replaces_a_failed_server_by_another_of_its_zone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replaces_a_slow_member_of_a_group_of_two_without_the_main_bucket() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
+    [0, 3].into_iter().for_each(|index| scenario.get_server(index).kill());
+    assert_no_flush_delayed(&mut scenario, 10).await;
+    let mut members = list_groups(&scenario).pop().unwrap();
+    scenario.get_server(members[0]).set_sync_time(Duration::from_millis(90));
+    let max_latency = run_flushes(&mut scenario, 10).await;
+    assert!(max_latency < Duration::from_millis(100), "max_latency={max_latency:?}");
+    assert_no_flush_delayed(&mut scenario, 1).await;
+    members[0] = (members[0] + 3) % 6;
+    members.sort_unstable();
+    assert_eq!((list_groups(&scenario).pop(), scenario.holder.get_metric("commit_objects")), (Some(members), 0.0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn uses_a_group_of_two_while_a_zone_is_down() {
     let mut scenario = start_scenario().await;
     scenario.holder.server_connections.0[1].set_partitioned(true);

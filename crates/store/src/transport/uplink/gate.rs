@@ -1,6 +1,8 @@
 //! Decides which upload may write how many bytes. It reads no clock and no socket.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use super::UplinkStatus;
@@ -149,6 +151,8 @@ pub(super) struct Gate<S> {
     polled_at: Instant,
     /// The uploads that ended since then had this many bytes that were not known to be acknowledged.
     finished_bytes: u64,
+    /// The bytes that log servers have acknowledged since then. A flush adds them without the gate's lock.
+    appended_bytes: Arc<AtomicU64>,
     is_limited: bool,
     full_until: Instant,
     full_time: Duration,
@@ -159,13 +163,14 @@ pub(super) struct Gate<S> {
 }
 
 impl<S: Sender> Gate<S> {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(appended_bytes: Arc<AtomicU64>, now: Instant) -> Self {
         Self {
             uploads: BTreeMap::new(),
             next_id: 0,
             window: Window::new(),
             polled_at: now,
             finished_bytes: 0,
+            appended_bytes,
             is_limited: false,
             full_until: now,
             full_time: Duration::ZERO,
@@ -278,6 +283,7 @@ impl<S: Sender> Gate<S> {
             duration: now - std::mem::replace(&mut self.polled_at, now),
             acknowledged_bytes: std::mem::take(&mut self.finished_bytes),
             prompt_bytes: 0,
+            appended_bytes: self.appended_bytes.swap(0, Relaxed),
             used_bytes: 0,
             overdue_bytes: 0,
             is_limited: self.is_limited,

@@ -10,7 +10,8 @@ mod tests;
 mod window;
 
 use std::os::fd::RawFd;
-use std::sync::{LazyLock, Once};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Once};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,9 @@ use crate::{Priority, Progress};
 /// epoll does not report acknowledgements, so a thread polls for them while any upload waits.
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
 
-static GATE: LazyLock<Mutex<Gate<SocketSender>>> = LazyLock::new(|| Mutex::new(Gate::new(Instant::now())));
+static APPENDED_BYTES: LazyLock<Arc<AtomicU64>> = LazyLock::new(Arc::default);
+static GATE: LazyLock<Mutex<Gate<SocketSender>>> =
+    LazyLock::new(|| Mutex::new(Gate::new(APPENDED_BYTES.clone(), Instant::now())));
 static HAS_WAITERS: Condvar = Condvar::new();
 
 /// What TCP's acknowledgements tell of the host's link. A link behind a proxy that buffers uploads never looks full.
@@ -43,6 +46,11 @@ pub struct UplinkStatus {
 
 pub(crate) fn get_status() -> UplinkStatus {
     GATE.lock().get_status(Instant::now())
+}
+
+/// Notes that a log server has acknowledged `byte_count` bytes, so that uploads leave them their part of a full link.
+pub fn record_appended_bytes(byte_count: u64) {
+    APPENDED_BYTES.fetch_add(byte_count, Relaxed);
 }
 
 fn run_poller() {

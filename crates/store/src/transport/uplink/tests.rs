@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use az::SaturatingAs;
@@ -61,6 +63,17 @@ struct Client {
     max_latency: Duration,
 }
 
+/// An open loop of appends to log servers, which TCP's congestion window limits.
+#[derive(Default)]
+struct Appends {
+    rate: f64,
+    max_packet_count: usize,
+    unsent_bytes: f64,
+    /// When each packet is acknowledged.
+    packets: VecDeque<Instant>,
+    acknowledged_bytes: Arc<AtomicU64>,
+}
+
 struct Simulation {
     gate: Gate<TestSender>,
     now: Instant,
@@ -79,13 +92,15 @@ struct Simulation {
     polled_at: Instant,
     busy_until: Instant,
     clients: Vec<Client>,
+    appends: Appends,
 }
 
 impl Simulation {
     fn new(rate: f64, round_trip: Duration) -> Self {
         let now = Instant::now();
         let (foreign_delay, jitter, clients) = Default::default();
-        let (gate, poll_interval) = (Gate::new(now), super::POLL_INTERVAL);
+        let appends = Appends::default();
+        let (gate, poll_interval) = (Gate::new(appends.acknowledged_bytes.clone(), now), super::POLL_INTERVAL);
         Self {
             gate,
             now,
@@ -100,6 +115,7 @@ impl Simulation {
             paused_until: now,
             busy_until: now,
             clients,
+            appends,
         }
     }
 
@@ -136,6 +152,7 @@ impl Simulation {
                     client.upload.as_ref().unwrap().1.acknowledged_offset.update(|offset| offset + size);
                 }
             }
+            self.step_appends();
             (0..self.clients.len()).for_each(|index| self.step_client(index));
             if !self.gate.has_waiters() {
                 self.polled_at = self.now;
@@ -147,6 +164,20 @@ impl Simulation {
         self.clients.iter().map(|client| client.delivered_bytes).sum::<u64>() as f64
             / duration.as_secs_f64()
             / self.rate
+    }
+
+    fn step_appends(&mut self) {
+        let appends = &mut self.appends;
+        while appends.packets.pop_front_if(|time| *time <= self.now).is_some() {
+            appends.acknowledged_bytes.fetch_add(PACKET_SIZE, Relaxed);
+        }
+        appends.unsent_bytes += appends.rate * STEP.as_secs_f64();
+        while appends.unsent_bytes >= PACKET_SIZE as f64 && appends.packets.len() < appends.max_packet_count {
+            appends.unsent_bytes -= PACKET_SIZE as f64;
+            self.busy_until =
+                self.busy_until.max(self.now) + Duration::saturating_from_secs_f64(PACKET_SIZE as f64 / self.rate);
+            appends.packets.push_back(self.busy_until + self.round_trip);
+        }
     }
 
     fn step_client(&mut self, index: usize) {
@@ -251,6 +282,18 @@ fn does_not_yield_to_the_queue_of_other_senders() {
     simulation.foreign_delay = 20 * MILLISECOND;
     let utilization = simulation.run_for(25 * SECOND);
     assert!(utilization > 0.7, "{utilization}");
+}
+
+#[test]
+fn leaves_appends_their_part_of_a_full_link() {
+    for round_trip in [MILLISECOND, 2 * MILLISECOND] {
+        let (mut simulation, _) = create_loaded_link(GIGABIT, round_trip);
+        // That is their rate times 5 ms.
+        (simulation.appends.rate, simulation.appends.max_packet_count) = (0.6 * GIGABIT, 23);
+        let utilization = simulation.run_for(10 * SECOND);
+        let backlog_seconds = simulation.appends.unsent_bytes / simulation.appends.rate;
+        assert!(utilization > 0.38 && backlog_seconds < 0.005, "{round_trip:?}: {utilization}, {backlog_seconds} s");
+    }
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub(super) struct Period {
     pub acknowledged_bytes: u64,
     /// Those of `acknowledged_bytes` that were never seen overdue.
     pub prompt_bytes: u64,
+    /// Log servers have acknowledged these, which share the link but do not pass the gate.
+    pub appended_bytes: u64,
     /// The bytes that count towards the window at the end of the period.
     pub used_bytes: u64,
     /// Those of `used_bytes` that an idle link would have acknowledged by then.
@@ -35,6 +37,7 @@ struct Round {
     duration: Duration,
     acknowledged_bytes: f64,
     prompt_bytes: f64,
+    appended_bytes: f64,
     used_byte_seconds: f64,
     overdue_byte_seconds: f64,
     is_limited: bool,
@@ -85,6 +88,7 @@ impl Window {
         round.duration += period.duration;
         round.acknowledged_bytes += period.acknowledged_bytes as f64;
         round.prompt_bytes += period.prompt_bytes as f64;
+        round.appended_bytes += period.appended_bytes as f64;
         round.used_byte_seconds += period.used_bytes as f64 * seconds;
         round.overdue_byte_seconds += period.overdue_bytes as f64 * seconds;
         round.is_limited |= period.is_limited;
@@ -109,7 +113,12 @@ impl Window {
         self.has_queue = if self.has_queue { delay.max(self.delays[1]) } else { standing_delay } >= target_delay / 4.0;
 
         if !round.has_gap {
-            self.target.record_round(round.acknowledged_bytes, round.overdue_byte_seconds, seconds);
+            // What a larger window takes from the appends is no gain.
+            self.target.record_round(
+                round.acknowledged_bytes + round.appended_bytes,
+                round.overdue_byte_seconds,
+                seconds,
+            );
         }
         if standing_delay > target_delay {
             self.size = (self.size.min(2.0 * used_bytes) - rate * (standing_delay - target_delay) / 2.0).max(MIN_SIZE);
