@@ -9,6 +9,7 @@ const SOURCE_PATHS: &[&str] = &[
     "../engine/src/util/name_locks.rs",
     "../export/src/budget.rs",
     "../export/src/transmission_lock.rs",
+    "../store/src/request_window.rs",
     "../store/src/scheduler.rs",
     "../store/src/throttle.rs",
 ];

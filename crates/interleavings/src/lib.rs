@@ -11,6 +11,10 @@ mod name_locks;
 mod scheduler;
 mod transmission_lock;
 
+mod request_window {
+    include!(concat!(env!("OUT_DIR"), "/request_window.rs"));
+}
+
 mod throttle {
     include!(concat!(env!("OUT_DIR"), "/throttle.rs"));
 }

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::SaturatingDuration;
+use crate::request_window::RequestWindow;
 use crate::throttle::Throttle;
 
 /// A write of GC waits for the end of a run of 503s for at most this many further throttle delays.
@@ -94,44 +95,95 @@ pub struct Requester {
     pub owner: u128,
 }
 
+impl Requester {
+    /// For the few writes of [`Class::Control`] that are on a deadline: a takeover's claim, or what a log's truncation
+    /// needs. They do not queue behind a burst while the store throttles.
+    pub const LOG_METADATA: Self = Self { class: Class::Control, owner: u128::MAX };
+}
+
 impl From<Class> for Requester {
     fn from(class: Class) -> Self {
         Self { class, owner: 0 }
     }
 }
 
-#[derive(Default)]
-struct ClassQueue {
+struct RequestQueue {
+    concurrency_limit: usize,
+    /// Limits only the queues in `Scheduler::control_windows`.
+    window: RequestWindow,
     running_count: usize,
     owners: VecDeque<u128>,
-    waiters: FxHashMap<u128, VecDeque<oneshot::Sender<Permit>>>,
+    waiters: FxHashMap<u128, VecDeque<oneshot::Sender<Admission>>>,
+}
+
+type SharedQueue = Arc<Mutex<RequestQueue>>;
+
+impl RequestQueue {
+    fn create_shared(concurrency_limit: usize) -> SharedQueue {
+        let (window, running_count, owners, waiters) = Default::default();
+        Arc::new(Mutex::new(Self { concurrency_limit, window, running_count, owners, waiters }))
+    }
+
+    fn has_room(&self) -> bool {
+        self.running_count < self.concurrency_limit.min(self.window.get_limit())
+    }
+
+    /// `shared_queue` contains `self`.
+    fn admit_waiters(&mut self, shared_queue: &SharedQueue) {
+        while self.has_room()
+            && let Some(owner) = self.owners.pop_front()
+        {
+            let waiters = self.waiters.get_mut(&owner).expect("a queued owner has waiters");
+            let waiter = waiters.pop_front().expect("a queued owner has waiters");
+            if waiters.is_empty() {
+                self.waiters.remove(&owner);
+            } else {
+                self.owners.push_back(owner);
+            }
+            match waiter.send(Admission(Some(shared_queue.clone()))) {
+                Ok(()) => self.running_count += 1,
+                Err(mut undelivered) => undelivered.0 = None,
+            }
+        }
+    }
+}
+
+/// Counts as running in its queue until it is dropped. `None` if it never reached its waiter.
+struct Admission(Option<SharedQueue>);
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        let Some(shared_queue) = self.0.take() else { return };
+        let mut queue = shared_queue.lock();
+        queue.running_count -= 1;
+        queue.admit_waiters(&shared_queue);
+    }
+}
+
+async fn wait_for_admission(shared_queue: &SharedQueue, owner: u128) -> Admission {
+    let receiver = {
+        let mut queue = shared_queue.lock();
+        // The window may have ended since the last admission.
+        queue.admit_waiters(shared_queue);
+        if queue.has_room() {
+            queue.running_count += 1;
+            return Admission(Some(shared_queue.clone()));
+        }
+        let ((sender, receiver), waiters) = (oneshot::channel(), queue.waiters.entry(owner).or_default());
+        waiters.push_back(sender);
+        if waiters.len() == 1 {
+            queue.owners.push_back(owner);
+        }
+        receiver
+    };
+    receiver.await.expect("the queue outlives its waiters")
 }
 
 /// The right to have one request in flight.
 pub struct Permit {
-    queue: Option<Arc<Mutex<ClassQueue>>>,
+    _admission: Admission,
+    _window_admission: Option<Admission>,
     pub(crate) class: Class,
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        let Some(shared_queue) = self.queue.take() else { return };
-        let mut queue = shared_queue.lock();
-        while let Some(owner) = queue.owners.pop_front() {
-            let waiters = queue.waiters.get_mut(&owner).expect("a queued owner has waiters");
-            let waiter = waiters.pop_front().expect("a queued owner has waiters");
-            if waiters.is_empty() {
-                queue.waiters.remove(&owner);
-            } else {
-                queue.owners.push_back(owner);
-            }
-            match waiter.send(Permit { queue: Some(shared_queue.clone()), class: self.class }) {
-                Ok(()) => return,
-                Err(mut undelivered_permit) => undelivered_permit.queue = None,
-            }
-        }
-        queue.running_count -= 1;
-    }
 }
 
 /// Stores limit reads and writes separately.
@@ -142,23 +194,24 @@ pub enum Direction {
 }
 
 pub(crate) struct Scheduler {
-    queues: [Arc<Mutex<ClassQueue>>; Class::ALL.len()],
+    queues: [SharedQueue; Class::ALL.len()],
     /// The host's own heartbeats do not queue behind the reads of other hosts' descriptors.
-    heartbeat_writes: Arc<Mutex<ClassQueue>>,
+    heartbeat_writes: SharedQueue,
+    /// By direction. [`Class::Control`] passes these before its queue, except for [`Requester::LOG_METADATA`].
+    control_windows: [SharedQueue; 2],
     throttles: [Mutex<Throttle>; 2],
     write_throttled_at: Mutex<Instant>,
-    descriptor_limit: usize,
 }
 
 impl Scheduler {
     pub fn new(descriptor_limit: usize) -> Self {
-        let throttles = std::array::from_fn(|_| Mutex::new(Throttle::new()));
+        let create_queue = |class: Class| RequestQueue::create_shared(class.get_concurrency_limit(descriptor_limit));
         Self {
-            queues: Default::default(),
-            heartbeat_writes: Arc::default(),
-            throttles,
+            queues: Class::ALL.map(create_queue),
+            heartbeat_writes: create_queue(Class::Heartbeat),
+            control_windows: [Class::Control; 2].map(create_queue),
+            throttles: std::array::from_fn(|_| Mutex::new(Throttle::new())),
             write_throttled_at: Instant::now().into(),
-            descriptor_limit,
         }
     }
 
@@ -171,32 +224,35 @@ impl Scheduler {
     }
 
     pub fn record_response(&self, direction: Direction, is_throttled: bool) {
-        self.throttles[direction as usize].lock().record_response(is_throttled);
+        let throttled_fraction = {
+            let mut throttle = self.throttles[direction as usize].lock();
+            throttle.record_response(is_throttled);
+            throttle.get_throttled_fraction()
+        };
+        let shared_queue = &self.control_windows[direction as usize];
+        let queue = &mut *shared_queue.lock();
+        match is_throttled {
+            true => queue.window.record_refusal(queue.running_count, throttled_fraction),
+            false => queue.window.record_success(),
+        }
+        queue.admit_waiters(shared_queue);
         if is_throttled && direction == Direction::Write {
             *self.write_throttled_at.lock() = Instant::now();
         }
     }
 
-    pub async fn acquire_permit(&self, Requester { class, owner }: Requester, direction: Direction) -> Permit {
+    pub async fn acquire_permit(&self, requester: Requester, direction: Direction) -> Permit {
+        let Requester { class, owner } = requester;
+        let window_admission = match class == Class::Control && requester != Requester::LOG_METADATA {
+            true => Some(wait_for_admission(&self.control_windows[direction as usize], owner).await),
+            false => None,
+        };
         let shared_queue = match (class, direction) {
             (Class::Heartbeat, Direction::Write) => &self.heartbeat_writes,
             _ => &self.queues[class as usize],
         };
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut queue = shared_queue.lock();
-            if queue.running_count < class.get_concurrency_limit(self.descriptor_limit) {
-                queue.running_count += 1;
-                drop(sender.send(Permit { queue: Some(shared_queue.clone()), class }));
-            } else {
-                let waiters = queue.waiters.entry(owner).or_default();
-                waiters.push_back(sender);
-                if waiters.len() == 1 {
-                    queue.owners.push_back(owner);
-                }
-            }
-        }
-        let permit = receiver.await.expect("the queue outlives its waiters");
+        let admission = wait_for_admission(shared_queue, owner).await;
+        let permit = Permit { _admission: admission, _window_admission: window_admission, class };
         // Holding the permit during the delay lowers the class's request rate, not only its latency.
         let factor = self.get_throttle_factor(direction);
         let delay = class.get_throttle_delay().saturating_mul_f64(factor - 1.0);
@@ -261,6 +317,30 @@ mod tests {
         let reads = Vec::from_iter(std::iter::from_fn(|| acquire(Direction::Read)));
         assert_eq!(reads.len(), Class::Heartbeat.get_concurrency_limit(usize::MAX));
         assert!(acquire(Direction::Write).is_some());
+    }
+
+    /// Returns the permits that `requester` gets without waiting.
+    fn acquire_all(scheduler: &Scheduler, requester: Requester, direction: Direction) -> Vec<Permit> {
+        std::iter::from_fn(|| scheduler.acquire_permit(requester, direction).now_or_never()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_run_of_refusals_limits_control_requests_and_only_while_it_lasts() {
+        let (scheduler, limit) = (Scheduler::new(usize::MAX), Class::Control.get_concurrency_limit(usize::MAX));
+        let count_permits = |requester, direction| acquire_all(&scheduler, requester, direction).len();
+        (0..1000).for_each(|index| scheduler.record_response(Direction::Write, index % 20 == 0));
+        assert_eq!(count_permits(Class::Control.into(), Direction::Write), limit);
+        (0..100).for_each(|index| scheduler.record_response(Direction::Write, index % 2 == 1));
+        assert_eq!(count_permits(Class::Control.into(), Direction::Read), limit);
+        let running = acquire_all(&scheduler, Class::Control.into(), Direction::Write);
+        assert_eq!((running.len(), count_permits(Requester::LOG_METADATA, Direction::Write)), (8, limit - 8));
+
+        let mut waiter = Box::pin(scheduler.acquire_permit(Class::Control.into(), Direction::Write));
+        assert!((&mut waiter).now_or_never().is_none());
+        tokio::time::advance(Duration::from_secs(2)).await;
+        scheduler.record_response(Direction::Write, false);
+        assert!(waiter.now_or_never().is_some());
+        assert_eq!(count_permits(Class::Control.into(), Direction::Write), limit - running.len());
     }
 
     #[tokio::test(start_paused = true)]

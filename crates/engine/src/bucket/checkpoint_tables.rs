@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, LogState, decode_object, encode_object, keys};
-use wakedisk_store::{Class, Environment};
+use wakedisk_store::{Class, Environment, Requester};
 
 use super::Precondition;
 use super::descriptors::DescriptorStore;
@@ -21,7 +21,7 @@ impl SlotStore {
         let key = keys::format_checkpoint_table_key(log_id, number);
         let (body, key) = environment.run_blocking(move || (encode_object(&key, &table), key)).await;
         // Until it is published, the log cannot be truncated, so it does not queue behind other checkpoints.
-        self.get_store().put_immutable(Class::Control.into(), &key, body).await;
+        self.get_store().put_immutable(Requester::LOG_METADATA, &key, body).await;
     }
 
     /// Returns the table that `descriptor` names, or an empty one. Sends `copy_count` identical requests.

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use wakedisk_format::{CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
-use wakedisk_store::{Class, ETag, Environment, Object, Store, WriteOutcome};
+use wakedisk_store::{Class, ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
@@ -181,7 +181,8 @@ impl DescriptorStore {
         let has_new_state = current.descriptor.state != descriptor.state;
         let copy_count =
             if has_new_state { self.hedges.choose_write_copy_count(class, &key, body.len() as u64) } else { 1 };
-        match self.store.swap_hedged(class.into(), &key, &current.etag, body, copy_count).await.0 {
+        let requester = if class == Class::Control { Requester::LOG_METADATA } else { class.into() };
+        match self.store.swap_hedged(requester, &key, &current.etag, body, copy_count).await.0 {
             WriteOutcome::Written(etag) => {
                 if has_new_state && descriptor.state == LogState::Sealing {
                     self.record_takeover(log_id);

@@ -123,6 +123,22 @@ fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn burst_of_wakes_leaves_most_requests_accepted() {
+    let mut fleet = start_loaded_host(Conditions::default()).await;
+    fleet.add_loaded_host().await;
+    let disks = Vec::from_iter((0..600).map(|index| (&fleet.hosts[index % 2], format!("sleeping-{index}"))));
+    join_all(disks.iter().map(|(host, name)| host.create_filled_disk(name, 1))).await;
+    fleet.set_conditions(Conditions { write_rate: Some(2.0 * WRITE_RATE_PER_HOST), ..Conditions::default() });
+    sleep_seconds(10).await;
+    let wake_disks = join_all(disks.iter().map(|(host, name)| host.wake_disk(name)));
+    for activity in tokio::join!(fleet.measure_activity(10), wake_disks).0 {
+        let refused_percent = 100 * activity.throttled_count / activity.put_count;
+        let p99 = activity.get_latency_milliseconds(0.99);
+        assert!(refused_percent <= 35 && p99 <= 450, "refused_percent={refused_percent} p99={p99}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn sporadic_throttling_does_not_slow_a_host() {
     let fleet = start_loaded_host(Conditions { throttled_fraction: 0.02, ..Conditions::default() }).await;
     let activity = fleet.measure_activity(40).await.remove(0);
