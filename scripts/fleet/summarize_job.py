@@ -47,7 +47,7 @@ ROLE_COLUMNS: dict[str, Columns] = {
         "server_cores": ("log-server_seconds", 1),
         "written_mb": ("log_server_written_bytes_total", 1e6),
         "syncs": ("log_server_commit_seconds_count", 1),
-        "syncing_percent": ("log_server_commit_seconds_sum", 0.01),
+        "concurrent_syncs": ("log_server_commit_seconds_sum", 1),
     },
     "shard": {"shard_cores": ("shard_seconds", 1)},
 }
