@@ -19,15 +19,17 @@ async fn reports_in_a_dry_run_what_it_then_deletes() {
     host.create_filled_disk("deleted", 600).await;
     host.create_snapshot("deleted", "snapshot").await;
     host.delete_disk("deleted").await;
+    // The queue's entries for these operations are stored in the background.
+    sleep_seconds(60).await;
 
     let (stored_bytes, requests) = (cluster.get_pack_bytes(), host.record_requests());
     let estimate = host.run_collection(GcOptions { is_dry_run: true, ..GcOptions::default() }).await;
-    assert!(
-        requests
-            .lock()
-            .iter()
-            .all(|(method, key)| matches!(method, Method::Get | Method::List) || key.starts_with("logs/"))
-    );
+    // Nor does the dry run leave a write to the background.
+    sleep_seconds(60).await;
+    let mut writes = requests.lock().clone();
+    writes.retain(|(method, key)| !matches!(method, Method::Get | Method::List) && !key.starts_with("logs/"));
+    assert_eq!(writes, []);
+    assert!(estimate.deleted_bytes > 0, "{estimate:?}");
     assert_eq!(host.collect_garbage().await, estimate);
     assert_eq!(cluster.get_pack_bytes(), stored_bytes - estimate.deleted_bytes);
     assert_eq!(host.check_disks().await.garbage_bytes, 0);
