@@ -30,6 +30,16 @@ One task that owns each export was considered first. A resumption turned out to 
 
 The fuzz target `journal` found nothing in 6.3 million inputs (five minutes, one core).
 
+## Targets
+
+The pauses on the main bucket meet their targets of 2.5 s for 100 guests and 4 s for 800. With log servers they miss 1.5 s and 2.5 s, and are hardly
+shorter. The start, the takeover and the two swaps of each head are a chain of requests to the main bucket either way. Not tried: starting the takeover before the
+new log exists, and one swap for both the release and the resumption.
+
+The journal was to cost at most 5% of write IOPS and flush latency. It misses that at depth 32 (11%) and for serial flushes (8%), where the ranges of three
+runs only just overlap, and it costs 23% of a sequential write. No profile was taken. Each write is copied and checksummed under the disk's lock, and a growing journal
+takes page faults.
+
 ## Limits
 
 - A disk in transit between the two processes of an upgrade has no journal, and up to 64 are in transit at once. A kill in the middle of an
