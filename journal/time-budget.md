@@ -58,6 +58,53 @@ descriptors; the three hosts that finished it were right, as were all 16,000 dis
    14,000 PUTs/s at the start of the load. The loss of the zone added 66,000 checkpoints to the takeovers' requests.
 4. **A recovered disk takes 6.1 accepted PUTs and 13 GETs.** Without throttling, among 9 and 20 hosts, the last disk still took 11 to 13 s.
 
+## The second table, at 62585b54 with the changes of [bursts.md](bursts.md)
+
+The same scenario on new machines. The build also has the first changes to guests' threads, checkpoints and takeovers, but not yet one connection for small batches. The limits are counted as above.
+The read-back failed again, on a shard that had lost 3.3 of 6 cores to steal, so its column is from [the next run](#all-rows-at-once).
+
+| | Wake of 100,000 disks | Steady flushes, 498,000/s | Recovery of 33,600 disks | Sleep of 100,000 | Verification |
+|---|---|---|---|---|---|
+| Time | **18.2** | **10.4 ms** at p50 | **32.6** | **20.4** | All 100,000, in seven waves 8 s apart |
+| Limit | 7.1 | 2.7 ms | 8.1 | 14.3 | About 9 for all |
+| 50% / 90% / last machine | 16.5 / 17.7 / 18.2 | Their p99: 40 / 101 / 10,486 ms | 21.0 / 27.7 / 32.6 | 17.9 / 19.3 / 20.4 | 8.5 / 10.0 / 15.4 from its wave's start |
+| One request, p50 / p99 | 4,501 / 9,915 | 10.4 / 139 | 18,489 / 30,971. Survivors' flushes: 12.9 / **1,482** | 3,859 / 14,890 | 1,732 / 4,974 |
+| Computing: the host; its guests | 7%; 1% | 28%; 12% | 40%; 12% | 10%; 1% | 44%; 6%, on one host of the first wave |
+| Sending: the router and the tunnel | 7%, for 1 MB/s | 7%, for 44 MB/s | 12%, for 52 MB/s | 8%, for 7 MB/s | 23%, for 40 MB/s in |
+| The drive is busy | 0% | 0%; a server's 76% | 4%; a server's 73% | 1% | 15% |
+| Waiting | 85%, for the store's write limit, at 2.1 accepted PUTs for each disk | 53%, for the tunnel (6.5 ms a flush), the server's sync (1.6) and a batch's turn (6.0) | 37%, for the write limit: 6.7 accepted PUTs for each disk, beside 4,900 checkpoints/s | 81%, for the write limit, of which GC's deletions took 4,100/s | 27%, for the store |
+| Why the last were last | No tail | The last had lost 2.7 cores to steal, and fell 11 s behind. Three of the next four had lost 1.6 to 3.0 | Not isolated. The 42 logs were claimed 64 times | Not isolated | Not isolated; its machine was still uploading 17 MB/s |
+
+The worst interval had a p99 of 378 ms before the loss, and **3,186 ms** 24 s after it. The three slowest survivors, at 9 s, had lost 1.3 to 2.0 cores to steal. On 47 of 83, writes waited for memory. No
+live host was taken over. The bill is $72,000 a month, or $570 a host.
+
+## All rows at once
+
+The same build with 1,000 sandboxes a second and their GC, on 17 shards. **The target does not hold.**
+
+| | The standard store | 32 partitions, with each lost host's disks spread over all survivors |
+|---|---|---|
+| 100,000 wakes, s | 18.0 | 8.8, limited by the shards |
+| Flushes/s; p50 / p99 before the loss | 499,000; 10.4 / 86 | 498,000; 10.1 / 62 |
+| Lifetimes | 27,059 of 86,000 ended within 90 s | All but those that the loss interrupted, before it |
+| A sandbox's start before the loss, p50 / p99 | 6,384 / 30,467 | 527 / 2,758 |
+| Recovery, 50% / 90% / last machine, s | **81.7 / 82.9 / 83.8: only after the limits were lifted at 77** | **48.3 / 52.0**; 35 disks had not started when the run ended |
+| Survivors' flushes, p50 / p99; the worst interval's p99 | 14 / 628; 2,521 | 37 / 5,486; 8,716 |
+| Verified on new hosts | **All 100,000 disks and 70 million blocks; nothing lost** | 19,200 disks; the read-back stalled on the shards |
+| Requests a month | At the limit | $297,000, for 19,300 PUTs, 25,500 GETs and 1,240 LISTs a second |
+
+### What stands in the way
+
+1. **Requests for each disk.** During wakes, recovery and sleeps, the store accepts 94 to 99% of the writes that its limit allows. Only fewer requests shorten them: packs that disks share, and one swap of
+   a head for a recovery and its wake. 1,000 lifetimes a second need more than the standard store has.
+2. **A takeover has no priority over sandboxes,** in the host or at the store. With the backlog of 58,000 sandboxes, no log was recovered within 70 s, the 42 logs were claimed 191 times, and takeovers dropped their packs as failing 1,006 times.
+3. **Spreading a host's disks over all survivors is far slower than over two.** Every survivor then competes for every log. The logs were claimed 2,558 times, takeovers waited 1,495 times for the memory of another, and the servers sent 75 GB for 14 GB of logs,
+   against 11 GB for 15 with two. A host should not claim a log that it has no memory for, and a claim that waits should not expire.
+4. **The flush's median is the rig's,** and so is the steal behind most of its tail. The product's own part is the 6 ms in which a record waits for its batch's turn.
+
+I guessed twice that one setting of the rig would let 125 readers finish at once: first fewer copies of requests and fewer idle connections, then fewer concurrent requests. Any shard that is slower than the others collects all
+readers' requests, and its connections then time out. Only waves worked.
+
 ## The smaller questions
 
 | Load, and the servers' machines | Flush p50 / p99 | Probe p50 / p99 | A server's cores; its machine's; MB/s |
@@ -73,5 +120,7 @@ descriptors; the three hosts that finished it were right, as were all 16,000 dis
 
 **The peak no longer collapses.** No record fell back to the bucket, and the backlog shrank. The probe shows that the link had no queue. The machine was short of CPU instead: 6.4 to 7.2 of 8 cores were busy, and 8 to 11 of the host's threads waited for one.
 
-**A third of 306 hosts,** three on each machine, without log servers and without forced wakes: all 306 disks had committed again after 6.5 s (p50 6.0) and were verified, and no live host was taken over. The survivors had no disks, because of a
-wrong option. The failure on one machine was therefore that machine's.
+**A third of 306 hosts,** three on each machine, with three disks each, without log servers and without forced wakes: all 306 lost disks had committed again after 7.3 s (p50 6.0), all 918 were verified, and no live host was
+taken over. The survivors' flush p99 went from 147 to 164 ms. An earlier run, whose survivors had no disks because of a wrong option, took 6.5 s. The failure on one machine was therefore that machine's.
+
+**Uploads did delay appends** on a full link: see [uplink.md](uplink.md#appends-to-log-servers).

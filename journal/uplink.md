@@ -179,3 +179,14 @@ and the window stood at 0.8 to 1.1 MB. The search for the target was the cause: 
 
 In the unit tests' model of 1 Gbit/s and 2 ms, appends that need 60% of the link, with 5 ms of their rate in flight, got 16% before and all of it now. Without that limit in flight they
 always got it, but behind a window of 11 MB instead of 220 kB. With only 4 ms in flight they still get 53%, since the queue's target of 2 ms is added to the round trip.
+
+**On the machines, the gain is not established.** The same load with the bulk writers, in three alternating runs of 30 s. The build without the change was fa589976, which differs in other ways too.
+
+| Flush p50 / p99, ms; uploaded MB/s | Without | With |
+|---|---|---|
+| First pair | 25 / 221; 32 | 39 / 258; 21 |
+| Second | 20 / 88; 28 | 12 / 46; 26 |
+| Third | 83 / 471; 32 | 29 / 136; 27 |
+
+The window no longer ran away to 6 MB, but still reached 2 MB once. A rate over three rounds is noisy on this path, and a random walk of the target is the likely cause. The next step is to
+let the appends' own round trip bound the target.

@@ -68,13 +68,15 @@ class Machine:
         if name == "shard":
             # Page faults are slow in a VM, so the store keeps the memory that it frees.
             environment["MIMALLOC_PURGE_DELAY"] = "-1"
+        # A host scales its concurrent requests with this limit. Those of all readers would collect at the slowest shard.
+        prefix = ["prlimit", "--nofile=4096"] if name == "reader" else []
         path = self.output_directory / name
         with (
             path.with_suffix(".out").open("a") as output,
             path.with_suffix(".log").open("a") as log,
         ):
             self.processes[name] = subprocess.Popen(
-                [(binary or self.args.binary).resolve(), *arguments.split()],
+                [*prefix, (binary or self.args.binary).resolve(), *arguments.split()],
                 cwd=self.work_directory,
                 env=environment,
                 stdout=output,

@@ -12,6 +12,7 @@ from scenarios import HOST_START_SECONDS, Flush
 ZONE_COUNT = 3
 # The fixed time of `bench fleet` between the load and the sleeps.
 DRAIN_SECONDS = 4
+WAVE_SECONDS = 8
 PHASES = ["preparation", "wake", "steady", "recovery", "sleep", "verification"]
 
 
@@ -36,6 +37,12 @@ class WholeJob(Flush):
         add("--hosts-per-machine", type=int, default=1, choices=range(1, 11))
         add("--log-server-capacity", default="8G")
         add("--partitions", type=int, default=4, help="of the store")
+        add(
+            "--read-back-waves",
+            type=int,
+            default=1,
+            help=f"groups of hosts that begin their read-back {WAVE_SECONDS} s apart, which 100 hosts need",
+        )
         add(
             "--standby-count",
             type=int,
@@ -98,7 +105,10 @@ class WholeJob(Flush):
 
     def start_generator(self, machine: Machine, position: int) -> None:
         host_index = position * len(self.args.hosts) + self.index
-        durations = self.durations
+        delay = self.index // ZONE_COUNT % self.args.read_back_waves * WAVE_SECONDS
+        durations = self.durations.copy()
+        durations["sleep"] += delay
+        durations["verification"] -= delay
         machine.start_process(
             f"fleet{position or ''}",
             f"bench fleet --json {self.args.job} --api {machine.get_api_url(self.host_names[position])}"
