@@ -338,5 +338,9 @@ async fn restart_keeps_a_write_journal_until_its_key_returns_or_is_destroyed() {
     assert_eq!(host.list_journals().len(), 1);
     peer.client().destroy_tenant("acme", &id).await.unwrap();
     wait_until("the removal of the journal", async || host.list_journals().is_empty()).await;
+    // As after any crash, the disk counts as awake until the takeover of its log.
+    let is_awake =
+        async || peer.client().get_disk_status("disk").await.unwrap().disk.state == wakedisk_api::DiskState::Awake;
+    wait_until("the takeover", async || !is_awake().await).await;
     run_client(&fixture, 0, "delete disk --purge");
 }
