@@ -20,7 +20,7 @@ use crate::lifecycle::verify_snapshot;
 use crate::oracle::Operation;
 use crate::request_trace::RequestTrace;
 use crate::sockets::OpenEdit;
-use crate::tenants::is_key_error_expected;
+use crate::tenants::{has_tenant_been_disabled, is_key_error_expected};
 use crate::world::{DiskRecord, World};
 
 /// A request about one disk.
@@ -254,6 +254,7 @@ fn check_result(
                 || error.message.contains("lacks completed writes") && world.has_journal_overflowed(&host.name)
                 || is_key_error_expected(world, record, error)
                 || record.sleep_count.load(Relaxed) > 0
+                || error.message.contains("was woken, slept or changed") && has_tenant_been_disabled(world, record)
                 || world.hosts.lock().iter().any(|host| host.has_drained.load(Relaxed))
                 || error.kind == ErrorKind::Busy && host.may_refuse_wakes.load(Relaxed);
             ensure!(is_expected, "the resumption of an intact journal and disk failed: {error:?}");

@@ -37,6 +37,7 @@ pub struct Tenants {
     master_key: Arc<SecretKey>,
     /// The record of [`VOLATILE_TENANT`] while the key store lacks it.
     lost_record: Mutex<Option<Bytes>>,
+    has_been_disabled: Mutex<bool>,
     /// Each name whose head has ever had a tenant, with that tenant.
     disk_tenants: Mutex<BTreeSet<(DiskName, TenantName)>>,
 }
@@ -83,8 +84,8 @@ impl Tenants {
             key_store.set_object(&key, Some(encode_object(&key, &record)));
             store.set_object(&key, Some(encode_object(&key, &Marker)));
         }
-        let (network, lost_record, disk_tenants) = Default::default();
-        Self { key_store, network, master_key, lost_record, disk_tenants }
+        let (network, lost_record, has_been_disabled, disk_tenants) = Default::default();
+        Self { key_store, network, master_key, lost_record, has_been_disabled, disk_tenants }
     }
 
     pub fn create_access(&self, connection: Arc<Connection>) -> KeyStoreAccess {
@@ -128,6 +129,14 @@ pub fn is_key_error_expected(world: &World, record: &DiskRecord, error: &ApiErro
     disk_tenants.iter().any(|(name, tenant)| *name == record.name && (is_outage || tenant.as_str() == VOLATILE_TENANT))
 }
 
+/// Returns whether the holder of `record` may have put it to sleep by itself, which it does for a disabled tenant.
+pub fn has_tenant_been_disabled(world: &World, record: &DiskRecord) -> bool {
+    let Some(tenants) = world.tenants.as_ref().filter(|tenants| *tenants.has_been_disabled.lock()) else {
+        return false;
+    };
+    tenants.disk_tenants.lock().iter().any(|(name, tenant)| *name == record.name && tenant.as_str() == VOLATILE_TENANT)
+}
+
 /// A disk that is only waiting for its key must not lose a flush, even with the operator's consent.
 async fn check_discard(engine: &Engine, name: &DiskName) -> anyhow::Result<bool> {
     match engine.accept_checkpoint(name, true).await {
@@ -157,6 +166,7 @@ async fn withhold_key(world: &World, tenants: &Tenants) {
     match random.choose(&[None, Some(None), Some(Some(record.slice(..record.len() - 1)))]) {
         None => {
             world.recorder.record_event("fault.tenant_disabled", duration);
+            *tenants.has_been_disabled.lock() = true;
             write_volatile_record(&tenants.key_store, &record, TenantState::Disabled);
         }
         Some(replacement) => {
