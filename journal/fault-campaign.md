@@ -455,7 +455,15 @@ with `--request-deadline 3s`, which a wrong command line had kept from starting 
 | 7 | b61800c | 1,454 | 15,929,481 | 49,093 | All eleven passed |
 
 Round 7 had 76 raced takeovers, of which 24 woke within a second, 96 upgrades in place, 184 reconnections to a new release,
-731 verified snapshots, 196 forks and 589 undeletes. The longest flush took 76 s. The failures of round 6:
+731 verified snapshots, 196 forks and 589 undeletes. The longest flush took 76 s. It was the last run at scale of 0.3.0, on 18 machines:
+
+| Campaigns | Faults | Acknowledged flushes | Flushes sent after a takeover; those that succeeded |
+|---|---|---|---|
+| Log in the main bucket: with stray hosts, on a fast store, and with `--request-deadline` | 371 | 3.4 million | 17,855; 0 |
+| Log stores: each `--zone-loss`, one with stray hosts, and `--no-lease` | 819 | 9.9 million | 22,933; 0 |
+| Rolling upgrades from 0.1.0 and 0.2.0 | 264 | 2.6 million | 8,305; 0 |
+
+The failures of round 6:
 
 - **A host exited 2 s after a pause of 14 s (`permanent`; fixed in 2b7e5ea).** Its guests were disconnected, and no flush was
   lost. A power loss then erased its log. 15 campaigns with random extra pauses did not reproduce it. 15 more, with 300 pauses that
@@ -540,6 +548,13 @@ errors.
 - A host that starts during a store outage exits instead of waiting, so it needs a supervisor that restarts it.
 - A successful `sleep` proves durability only if the host still held the disk. Only a flush always does.
 
+## The independent campaigns of 0.4.0
+
+Independent campaigns with their own checker ran on 0.4.0 before its last fix (K381), with both kinds of log, TLS, MinIO and upgrades. The 427
+faults and 69,373 acknowledged flushes of 18 runs showed no unreported loss of a flush and no wrong read, and none of 3,025 flushes on
+replaced attachments succeeded. They met K66, K235 and K364, and covered no files or real guests. Of 118 promises, they checked 32
+fully and 80 in part.
+
 ## Log servers
 
 A host and a zone that fail at a random moment almost never leave a flush on only the lost server and one other. The campaign therefore learns
@@ -559,3 +574,31 @@ One run of 4 minutes for each of five removed rules, with 3 hosts, 9 guests, `--
 
 Each miss needs one particular crash of the eight, and a run reached only about half of them, because of the wait between crashes. Longer
 runs were not tried. These rules rest on the model and on the engine's tests.
+
+## Crashes of the daemon
+
+A tester who had not written the write journal extended `tests/campaign`. `kill` now destroys the journals too, and new faults kill only the
+daemon. Each refusal in a host's log needs a documented cause. The older check for guests that did not reconnect could never fail, because
+the restart itself counted as the cause.
+
+| Directed test | Result |
+|---|---|
+| 29 cases: journals that are missing, damaged, stale or copied; disks that were woken, restored, deleted or slept meanwhile; a second daemon beside a paused one | 28 as documented. An earlier content that is written back into the same file is accepted, and the guest reads old data. Nothing can detect that, so it became a documented assumption and a negative control |
+| Random kills with held PUTs, GC, spills, unaligned writes and trims, on NBD and files; on vhost-user-blk with 16 requests in flight | No lost write and no wrong read |
+| Sleeps, snapshots and readers of a mappable file; a full tmpfs | No false success |
+| A kill of either process while an upgrade moves 90 guests | 41 to 74 were refused, since a disk in transit has no journal. That remains. Their files also hung for 10 minutes, which is fixed |
+| A tenant that is destroyed while its guest waits for a resumption | Its plaintext journal stayed. Fixed |
+| Eight bulk writers on 200 Mbit/s, with default limits | None was refused if they wrote in sequence, and five if two thirds of their writes were overwrites |
+
+A wrong guess: after GC has moved unflushed blocks, a swap of the head could raise the watermark above packs that the journal still names.
+It cannot, because a layer keeps the lowest pack that it has ever named.
+
+Of six runs at fa589976, none of which lost a write, three failed while the recorder itself stalled for up to 45 s on
+a saturated disk. They passed with the same seeds once it removed images in another thread, or ran in a tmpfs.
+
+One of the four final runs (`--seed 31 --file-share 0.4`) failed, both times while the store throttled. Neither was reproduced or fixed:
+
+- `stall_not_reported`: a write waited 13 s, and `status` mostly had no `stall_reason`. It was the first write of a client that had reconnected after a
+  second, so it probably waited for the swaps that set and clear the quiesced flag.
+- `takeover_without_cause`: 2.4 s after a hand-over, the successor and a peer took over the log of the replaced process, which had no disks, answered no
+  probe and could not store its heartbeats. No guest saw an error. The check is probably too strict here.
