@@ -20,6 +20,8 @@ use crate::state::StateFile;
 
 /// The service ends once it has had no file and no client for this long. The next client starts it again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A service is started for a client, so it must not end before a slow start has let it accept that connection.
+const FIRST_CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_NAME_LENGTH: usize = 64;
 
@@ -43,7 +45,7 @@ impl MountService {
 
     /// Serves the clients of `listener` until it is idle.
     pub async fn serve_clients(self: &Arc<Self>, listener: &UnixListener) {
-        let mut clients = JoinSet::new();
+        let (mut clients, mut idle_timeout) = (JoinSet::new(), FIRST_CLIENT_TIMEOUT);
         loop {
             tokio::select! {
                 result = listener.accept() => match result {
@@ -53,8 +55,8 @@ impl MountService {
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
-                Some(_) = clients.join_next() => {}
-                () = tokio::time::sleep(IDLE_TIMEOUT), if clients.is_empty() => return,
+                Some(_) = clients.join_next() => idle_timeout = IDLE_TIMEOUT,
+                () = tokio::time::sleep(idle_timeout), if clients.is_empty() => return,
             }
         }
     }
