@@ -80,7 +80,10 @@ enum Action {
 
 /// The rules that currently apply to one host's requests.
 #[derive(Default)]
-pub struct Network(Mutex<BTreeMap<u64, (Filter, Action)>>);
+pub struct Network {
+    rules: Mutex<BTreeMap<u64, (Filter, Action)>>,
+    refused_delete_count: Mutex<u32>,
+}
 
 impl Network {
     pub fn attach_all(networks: Vec<Arc<Self>>, connection: &Connection) {
@@ -88,28 +91,40 @@ impl Network {
             .set_interceptor(move |request| networks.iter().find_map(|network| network.intercept_request(request)));
     }
 
+    /// Returns the most deletions that can have failed because a rule refused each of their attempts.
+    pub fn count_failed_deletions(&self) -> u32 {
+        const ATTEMPTS_PER_DELETION: u32 = 16;
+        *self.refused_delete_count.lock() / ATTEMPTS_PER_DELETION
+    }
+
     fn intercept_request(&self, request: &Request<'_>) -> Option<Fault> {
-        self.0.lock().values_mut().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| match action {
-            Action::Inject(fault) => Some(fault.clone()),
-            Action::PauseAfter(request_count @ 1.., ..) => {
-                *request_count -= 1;
-                None
-            }
-            Action::Pause(process, triggered) | Action::PauseAfter(0, process, triggered) => {
-                process.pause();
-                triggered.cancel();
-                None
+        self.rules.lock().values_mut().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| {
+            match action {
+                Action::Inject(fault) => {
+                    let is_refused_delete = request.method == Method::Delete && matches!(fault, Fault::Refuse(_));
+                    *self.refused_delete_count.lock() += u32::from(is_refused_delete);
+                    Some(fault.clone())
+                }
+                Action::PauseAfter(request_count @ 1.., ..) => {
+                    *request_count -= 1;
+                    None
+                }
+                Action::Pause(process, triggered) | Action::PauseAfter(0, process, triggered) => {
+                    process.pause();
+                    triggered.cancel();
+                    None
+                }
             }
         })
     }
 
     pub fn is_partitioned(&self) -> bool {
-        self.0.lock().values().any(|(filter, _)| *filter == Filter::default())
+        self.rules.lock().values().any(|(filter, _)| *filter == Filter::default())
     }
 
     async fn apply_rule(&self, world: &World, filter: Filter, action: Action, until: impl Future<Output = ()>) {
         let id = world.allocate_id();
-        self.0.lock().insert(id, (filter, action));
+        self.rules.lock().insert(id, (filter, action));
         let _guard = RuleGuard { network: self, id };
         until.await;
     }

@@ -300,7 +300,7 @@ impl Host {
         for metric in metrics.filter(|metric| matches!(metric.kind, MetricKind::Counter)) {
             let recorder = &self.get_world().recorder;
             recorder.add_count(metric.name, metric.value.strict_as());
-            if metric.name == "gc_errors" && metric.value > 0.0 {
+            if metric.name == "gc_errors" && metric.value > f64::from(self.network.count_failed_deletions()) {
                 recorder.record_failure(format!("GC on {} reported damage", self.name));
             }
         }
