@@ -138,7 +138,7 @@ struct RuleGuard<'a> {
 
 impl Drop for RuleGuard<'_> {
     fn drop(&mut self) {
-        self.network.0.lock().remove(&self.id);
+        self.network.rules.lock().remove(&self.id);
     }
 }
 

@@ -62,7 +62,7 @@ pub async fn inject_zone_faults(world: &Arc<World>) {
                 world.recorder.record_event("fault.zone_destruction", erasable_zone);
                 world.zones.erase_zone(erasable_zone);
                 let rule = (Filter::default(), Action::Inject(Fault::LoseRequest));
-                world.zone_networks[erasable_zone].0.lock().insert(world.allocate_id(), rule);
+                world.zone_networks[erasable_zone].rules.lock().insert(world.allocate_id(), rule);
             }
         }
     }
