@@ -78,8 +78,24 @@ and 1.3 context switches (counted on another machine). These are the call stacks
 | Layers, queues, futures, the allocator, HTTP and checksums. No function has over 3 | 70 | 0 | |
 | **Sum** | **231** | **107** | |
 
+## Results
+
+The figures above precede the write journal. With it, 6b21d8e6 gave [these](../docs/benchmarks.md#log-servers):
+
+| | Target | Earlier figure, from another day | 6b21d8e6 |
+|---|---|---|---|
+| Serial p50; against Ceph | 1.75 N; 4 times | 2.5 N; 3.5 | **1.91 N**; 4.4 |
+| 3,000/s, p50; p99 | 1.4 N; 2 N | 1.8; 2.1 | **1.67**; 1.94 |
+| 5,000/s | 1.4 N; 2 N | 1.9; 2.1 | **1.91; 2.39** |
+| Peak, ms; cores | 2 / 10; 3 | 2.2 / 11 to 15; 5.1 to 5.8 | **2.0 to 2.7 / 10 to 12; 4.3 to 5.3**, with the cache in tmpfs |
+
+The bold ones are misses. A fifth run of the peak, which was being profiled, took 5.0 / 37 on 6.5 cores, and one without polling 2.1 / 10.3 on 4.4, so polling gains nothing there.
+At 5,000/s the earlier builds of this entry had 1.65 N and 1.75 N. That loss is not explained: the write journal by itself changed nothing at that rate, and
+those runs were shorter, had smaller servers and had no idle Ceph beside them.
+
 ## What stands in the way
 
+- **1.75 N for a serial flush** was reached in four of six runs before the write journal (1.6 to 1.9 N). That adds about 40 µs, or 0.15 N, to the write.
 - **Three cores at the peak** are 150 µs per flush. Compression and sockets alone take 127, so all the rest would have to fit in 23. Faster zstd settings do
   not help: with a smaller hash table and longer steps, real records grew by half or more, and zstd's share of the samples was 10.2% against 10.9%.
   What is left is a record format that needs no second compression for its checkpoint, and a protocol without sockets, such as vhost-user.
