@@ -63,3 +63,5 @@ on an idle machine too. Keeping flushed blocks compressed would be the next step
 
 The cost is not measured either: at this skew a takeover's records are now spread over three times as much of the servers' journals.
 `scripts/takeover_phases.py` with `--disk-skew 1` shows it, if `--log-server-capacity 4G` is compared with `1280M`, which restores equal intervals.
+
+**Later, on an idle machine** (6b21d8e6, one run each): the bill at the peak was $1,546 instead of $1,660, and a skewed takeover took 1.93 s instead of 1.83.

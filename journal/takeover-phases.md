@@ -58,7 +58,7 @@ No process was short of cores. They waited for the following:
 
 ## Changes
 
-The gains are what the table above attributes to each wait. **They were not timed afterwards,** alone or together, because no idle
+The gains are what the table above attributes to each wait. They were timed [only together](#after), because at first no idle
 machine was free.
 
 | Change | Expected gain for the last of 800 disks, ms |
@@ -87,3 +87,15 @@ two more round trips.
 | The bucket alone, 2.45 s against 2.2 | Nothing here changes it. The exit and the claim take 0.2 s, the lease with its listing and check 1.8 s, and two swaps and a flush 0.4 s. One swap for the recovery and the wake would save 0.1 s, and needs a new rule for content versions |
 | Many hosts lost at once | The store's write limit. A recovered disk takes five or six PUTs: one or two packs, a run, two swaps and an entry of `held/`. The run could share the last pack |
 | Any change of a server group | It checkpoints every disk within 5 s, even if the retired group has no failed member. Sparing those needs a watch on the retired members |
+
+## After
+
+A later run of 6b21d8e6 on an idle machine, one of each case, with all changes together. Milliseconds until the disks have flushed again.
+
+| Case | 50% / 90% / last | Last, before |
+|---|---|---|
+| Busy | 1,839 / 1,977 / 2,089 | 5,864 |
+| Busy, with a zone lost | 1,824 / 1,950 / 2,091 | 6,580 |
+| Idle | 1,755 / 1,882 / 1,988 | 2,773 |
+| 100 disks | 1,227 / 1,337 / 1,472 | 1,831 |
+| Idle with `--disk-skew 1`: checkpoints by bytes; at equal intervals | 1,728 / 1,878 / 1,934; 1,580 / 1,681 / 1,829 | |
