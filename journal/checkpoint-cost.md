@@ -103,7 +103,7 @@ The price is the heads' PUTs on such a host. A checkpoint that waits up to 3 s f
 
 ## Removing each interim rule
 
-Each rule was removed from the engine by itself. The test that `crates/model/tests/engine_tests.rs` names for it failed.
+Each rule was removed from the engine by itself. The test that `tools/model/tests/engine_tests.rs` names for it failed.
 
 | Rule | Removal | Failure |
 |---|---|---|

@@ -183,5 +183,5 @@ The tests are in `rules::server_takeover`. All removals were in one build, selec
 
 ## Resumption
 
-Each of the eleven rules of the model `resumption` was removed in the same way, and the test that `crates/model/tests/engine_tests.rs`
+Each of the eleven rules of the model `resumption` was removed in the same way, and the test that `tools/model/tests/engine_tests.rs`
 names for it failed. No other test of resumption failed, except for `JournalBeforeCompleting`, without which eight do.

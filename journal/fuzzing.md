@@ -1,6 +1,6 @@
 # Coverage-guided fuzzing
 
-The seeded mutation tests had no feedback, so nobody knew which branches of the parsers they reached. `crates/fuzz` adds
+The seeded mutation tests had no feedback, so nobody knew which branches of the parsers they reached. `tools/fuzz` adds
 libFuzzer targets. They drive the servers through their sockets, since the parsers are interleaved with buffering and
 budgets, which is where a bug would more likely be.
 

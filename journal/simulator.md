@@ -67,7 +67,7 @@ The oracle needed one more rule: a sleep on another host ends a recovered attach
 
 | Where | Bug | Frequency | Fix |
 |---|---|---|---|
-| Takeover | A sealed log named the *disk* that a forced wake had asked for. If the holder woke that disk again before noticing the seal, the new attachment was closed for good. No flushed data was lost. | 1 of 12,000 seeds | Name the attachment id. `crates/sim/tests/regressions.rs` |
+| Takeover | A sealed log named the *disk* that a forced wake had asked for. If the holder woke that disk again before noticing the seal, the new attachment was closed for good. No flushed data was lost. | 1 of 12,000 seeds | Name the attachment id. `tools/sim/tests/regressions.rs` |
 | Export | An export that expired while it began reported a damaged object. | 1 of 20,000 seeds | Report the expiry |
 | Engine | A log and its context referenced each other, so an engine dropped without a shutdown was never freed: 28 GB after 10,000 seeds. | Every seed | `Drop for Engine`; 0.4 GB after 100,000 |
 | Restart | The flush before a resume record was subject to `--request-deadline`, so a slow store left no record. | 3 of 5,000 seeds | Rely on the release instead |

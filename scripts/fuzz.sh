@@ -4,9 +4,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-archive=crates/fuzz/corpus/${1:-}.tar.xz
+archive=tools/fuzz/corpus/${1:-}.tar.xz
 if [[ ! -f $archive || ! ${2:-} =~ ^[1-9][0-9]*$ || ${3:---save} != --save ]]; then
-  echo "usage: $0 $(basename -s .tar.xz crates/fuzz/corpus/*.tar.xz | paste -sd '|') SECONDS [--save]" >&2
+  echo "usage: $0 $(basename -s .tar.xz tools/fuzz/corpus/*.tar.xz | paste -sd '|') SECONDS [--save]" >&2
   exit 2
 fi
 # Targets create sockets and files for each input, which is several times faster in memory.
@@ -15,7 +15,7 @@ input_directory=target/fuzz/$1
 mkdir -p "$input_directory"
 tar -xf "$archive" -C "$input_directory"
 
-RUSTFLAGS='--cfg tokio_unstable' cargo fuzz build --fuzz-dir crates/fuzz --features libfuzzer-sys --dev \
+RUSTFLAGS='--cfg tokio_unstable' cargo fuzz build --fuzz-dir tools/fuzz --features libfuzzer-sys --dev \
   --sanitizer none --codegen-units 16 fuzzer
 fuzzer=(target/"$(rustc --print host-tuple)"/debug/fuzzer -max_len=16384 -timeout=20 -artifact_prefix="$input_directory-")
 "${fuzzer[@]}" -max_total_time="$2" "$input_directory"

@@ -43,10 +43,10 @@ done
 job_setups[real-git-fsync]='git init -q -b main --template= project; cd project; tar -xf "$SOURCES"
     git config user.name guest; git config user.email guest@example.invalid; git add .; git commit -qm start
     git config core.fsync all'
-jobs[real-git-fsync]='cd project; ls crates/bench/src/*.rs | head -15 | while read -r file; do
+jobs[real-git-fsync]='cd project; ls tools/bench/src/*.rs | head -15 | while read -r file; do
     echo "// edit" >>"$file"; git add "$file"; git commit -qm "Edit $file"; done'
 job_setups[real-dpkg]='mkdir -p sources root/var/lib/dpkg; tar -xf "$SOURCES" -C sources
-    for path in sources/crates/* sources/docs; do
+    for path in sources/crates/* sources/tools/* sources/docs; do
         name=wakedisk-${path##*/}; mkdir -p "$name"/{DEBIAN,usr/share}; mv "$path" "$name/usr/share/$name"
         printf "%s\n" "Package: $name" "Version: 1" "Architecture: all" "Description: The files of $path" \
             "Maintainer: guest <guest@example.invalid>" >"$name/DEBIAN/control"
@@ -132,7 +132,7 @@ for name in "$@"; do
     if [[ $name == real-* ]]; then
         image=$scratch/$name.img
         job_options+=(--with-data)
-        git -C "$output_directory/.." archive --output "$scratch/sources.tar" HEAD 'crates/*.rs' 'docs/*.md'
+        git -C "$output_directory/.." archive --output "$scratch/sources.tar" HEAD 'crates/*.rs' 'tools/*.rs' 'docs/*.md'
         truncate --size 8G "$image"
         mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 "$image"
     fi

@@ -34,5 +34,5 @@ as after a wake that succeeded.
 - A holder of 0.3.0, and one that is evicted because it does not answer but keeps re-attaching the disk.
 
 **Tests.** `conditional_wake_that_a_change_overtakes_leaves_the_guest_running`, `refused_wake_leaves_the_disk_to_a_holder_that_does_not_answer`,
-`crates/sim/tests/daemon/forced_wakes.rs` and `caveats/failed_wake_after_eviction_ends_guest.py`. In the simulator and the fault campaign, a wake that was
+`tools/sim/tests/daemon/forced_wakes.rs` and `caveats/failed_wake_after_eviction_ends_guest.py`. In the simulator and the fault campaign, a wake that was
 refused no longer explains a guest's error. `caveats/timed_out_wake_ends_guest.py` is an expected failure.

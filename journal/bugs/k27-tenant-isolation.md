@@ -24,4 +24,4 @@ It costs one more GET of a head for each export request of a `prefix=` token, an
 
 ## Tests
 
-`tenants::*` in `crates/sim/tests/daemon`; all four failed before.
+`tenants::*` in `tools/sim/tests/daemon`; all four failed before.

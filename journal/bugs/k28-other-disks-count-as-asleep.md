@@ -17,4 +17,4 @@ write would then block plain wakes for ever.
 A recoverer before 0.3.0 writes no `last_holder`, so the heads that it rewrote count as asleep.
 
 **Tests.** `forced_wake_leaves_the_other_disks_of_the_holder_awake`, and for the opposite error
-`holder_that_cannot_write_to_the_store_does_not_block_a_wake`, in `crates/sim/tests/former_holders.rs`.
+`holder_that_cannot_write_to_the_store_does_not_block_a_wake`, in `tools/sim/tests/former_holders.rs`.

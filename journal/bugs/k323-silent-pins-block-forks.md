@@ -18,7 +18,7 @@ cache of a block device. The stop therefore still waits for a swap that has been
 **Open.** Requests for such a fork still time out. Skipping the pin after a timeout would bring K296 back. A lead: the creation could set `is_pin_completed` by a swap,
 in place of its last GET of the head. That is a further PUT for each fork, races with its first wake, and has not been tried.
 
-**Tests.** `fencing/stalled_wake_blocks_stop.py`, also with `--head`, and `crates/sim/tests/daemon/stops.rs`. `fencing/silent_pins_block_fork_requests.py` shows the open part,
+**Tests.** `fencing/stalled_wake_blocks_stop.py`, also with `--head`, and `tools/sim/tests/daemon/stops.rs`. `fencing/silent_pins_block_fork_requests.py` shows the open part,
 and `fencing/staggered_forced_wakes.py` shows it for forced wakes that follow the seal of their holder's log.
 
 **Closed in 0.5.0** by [reservations](../reservations.md), which replace the fixes above.

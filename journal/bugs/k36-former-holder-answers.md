@@ -11,4 +11,4 @@ confirmation, and otherwise gives that as its `stall_reason`, so that it still w
 
 **Cost.** Each of these costs the holder as much as an empty flush, and `limit` fails during an outage.
 
-**Tests.** The four with `former_holder` in their name, in `crates/sim/tests/former_holders.rs`.
+**Tests.** The four with `former_holder` in their name, in `tools/sim/tests/former_holders.rs`.

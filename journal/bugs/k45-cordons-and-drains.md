@@ -25,4 +25,4 @@ A change costs a GET and a PUT more, and a start one GET more.
 
 ## Tests
 
-`cordons::*` in `crates/sim/tests/daemon`.
+`cordons::*` in `tools/sim/tests/daemon`.

@@ -18,4 +18,4 @@ request that is throttled for 8 s is now `stalled`, so its `gc` and `fsck` give 
 
 ## Tests
 
-`host_states::*` in `crates/sim/tests/daemon`.
+`host_states::*` in `tools/sim/tests/daemon`.

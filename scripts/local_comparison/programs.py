@@ -38,7 +38,7 @@ JOBS = [
     create_sqlite_job("delete", 250),
     Job(
         "git, 30 commits with core.fsync=all",
-        """git init -q -b main --template= .; cp -r "$SOURCES/crates/bench" .
+        """git init -q -b main --template= .; cp -r "$SOURCES/tools/bench" .
         git config user.name guest; git config user.email guest@example.invalid; git add .; git commit -qm start
         git config core.fsync all""",
         """find bench -name '*.rs' | sort | sed -n 1,30p | while read -r file; do
@@ -48,7 +48,7 @@ JOBS = [
         "dpkg, 10 packages",
         """mkdir -p root/var/lib/dpkg
         for crate in api backup bench block cache engine format host nbd store; do
-            name=wakedisk-$crate; mkdir -p "$name"/{DEBIAN,usr/share}; cp -r "$SOURCES/crates/$crate/src" "$name/usr/share/$name"
+            name=wakedisk-$crate; mkdir -p "$name"/{DEBIAN,usr/share}; cp -r "$SOURCES"/*/"$crate/src" "$name/usr/share/$name"
             printf '%s\\n' "Package: $name" 'Version: 1' 'Architecture: all' "Description: The sources of $name" \\
                 'Maintainer: guest <guest@example.invalid>' >"$name/DEBIAN/control"
             dpkg-deb -Zgzip --build "$name"

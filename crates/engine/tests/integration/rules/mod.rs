@@ -1,5 +1,5 @@
 //! Directed tests of the rules in `docs/internals/model.md`. Each fails when its rule is removed from the engine.
-//! `crates/model/tests/engine_tests.rs` maps every rule to its test.
+//! `tools/model/tests/engine_tests.rs` maps every rule to its test.
 
 mod abandonment;
 mod detection;

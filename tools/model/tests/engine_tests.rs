@@ -8,8 +8,10 @@ use std::path::Path;
 fn assert_engine_test_exists(test_path: &str) {
     let (module_path, test_name) = test_path.rsplit_once("::").unwrap();
     let (directory, module_path, header) = match module_path.strip_prefix("crate::") {
-        Some(module_path) => ("../engine/src", module_path, "#[test]\n    fn"),
-        None => ("../engine/tests/integration", module_path, "\n#[tokio::test(start_paused = true)]\nasync fn"),
+        Some(module_path) => ("../../crates/engine/src", module_path, "#[test]\n    fn"),
+        None => {
+            ("../../crates/engine/tests/integration", module_path, "\n#[tokio::test(start_paused = true)]\nasync fn")
+        }
     };
     let test_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(directory);
     let source_path = test_directory.join(module_path.replace("::", "/")).with_extension("rs");

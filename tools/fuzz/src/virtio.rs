@@ -1,7 +1,7 @@
 //! The vhost-user-blk server, through a virtqueue in shared memory.
 
 #[expect(dead_code, reason = "the input replaces the driver's methods that build requests")]
-#[path = "../../vhost/tests/vhost/driver.rs"]
+#[path = "../../../crates/vhost/tests/vhost/driver.rs"]
 mod driver;
 
 use driver::{Fixture, Guest, GuestQueue, wait_until};

@@ -3,15 +3,15 @@
 use std::path::{Path, PathBuf};
 
 const SOURCE_PATHS: &[&str] = &[
-    "../engine/src/log/durability.rs",
-    "../engine/src/packs/in_flight.rs",
-    "../engine/src/util/memory.rs",
-    "../engine/src/util/name_locks.rs",
-    "../export/src/budget.rs",
-    "../export/src/transmission_lock.rs",
-    "../store/src/request_window.rs",
-    "../store/src/scheduler.rs",
-    "../store/src/throttle.rs",
+    "../../crates/engine/src/log/durability.rs",
+    "../../crates/engine/src/packs/in_flight.rs",
+    "../../crates/engine/src/util/memory.rs",
+    "../../crates/engine/src/util/name_locks.rs",
+    "../../crates/export/src/budget.rs",
+    "../../crates/export/src/transmission_lock.rs",
+    "../../crates/store/src/request_window.rs",
+    "../../crates/store/src/scheduler.rs",
+    "../../crates/store/src/throttle.rs",
 ];
 
 const REPLACEMENTS: &[(&str, &str)] = &[
