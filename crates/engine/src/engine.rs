@@ -35,7 +35,7 @@ use crate::pacing::backlog::Backlog;
 use crate::pacing::checkpoints::CheckpointBudget;
 use crate::pacing::gc_rate::GcPriority;
 use crate::pacing::hedging::HedgeBudget;
-use crate::pacing::window::Window;
+use crate::pacing::window::PrefetchWindow;
 use crate::packs::PackStore;
 use crate::packs::cache_erasure::CacheEraser;
 use crate::packs::fetcher::Fetcher;
@@ -74,7 +74,7 @@ pub struct Engine {
     store: Arc<Store>,
     own_log_stores: Vec<Arc<LogStore>>,
     server_pool: Arc<ServerPool>,
-    window: Arc<Window>,
+    window: Arc<PrefetchWindow>,
     fetcher: Arc<Fetcher>,
     logs: Arc<OwnLogs>,
     recoverer: Arc<Recoverer>,
@@ -133,7 +133,7 @@ impl Engine {
         let counters = Arc::new(Counters::default());
         let memory = Arc::new(MemoryBudget::new(config.memory_limit));
         let store = Arc::new(Store::new(backend, environment.clone()).with_capabilities(capabilities));
-        let (window, backlog) = (Window::new(), Backlog::new());
+        let (window, backlog) = (PrefetchWindow::new(), Backlog::new());
         let hedges = HedgeBudget::new(&config, store.clone(), window.clone(), backlog.clone());
 
         let deleter = Deleter::new(store.clone(), environment.clone());

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
-use crate::descriptor::{Descriptor, decode_value, encode_value};
+use crate::shared_fd::{SharedFd, decode_value, encode_value};
 
 /// The kernel's `SCM_MAX_FD`.
 const MAX_BATCH_SIZE: usize = 253;
@@ -63,7 +63,7 @@ pub async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io
 }
 
 /// Returns the descriptors of the next byte. A read would discard those that exceed the open-file limit.
-async fn peek_descriptors(stream: &UnixStream) -> io::Result<Vec<Descriptor>> {
+async fn peek_descriptors(stream: &UnixStream) -> io::Result<Vec<SharedFd>> {
     let receive = || receive_with_descriptors::<1>(stream, RecvFlags::PEEK);
     let is_shortage = |error: &io::Error| error.kind() == io::ErrorKind::QuotaExceeded;
     Ok(retry_during_shortage(|| stream.async_io(Interest::READABLE, receive), is_shortage).await?.1)
@@ -99,7 +99,7 @@ async fn retry_during_shortage<T, F: Future<Output = io::Result<T>>>(
 pub fn receive_with_descriptors<const SIZE: usize>(
     socket: impl AsFd,
     flags: RecvFlags,
-) -> io::Result<([u8; SIZE], Vec<Descriptor>)> {
+) -> io::Result<([u8; SIZE], Vec<SharedFd>)> {
     let (mut bytes, mut space) = ([0; SIZE], [MaybeUninit::uninit(); CONTROL_SIZE]);
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let received = recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags | RecvFlags::CMSG_CLOEXEC)?;
@@ -112,7 +112,7 @@ pub fn receive_with_descriptors<const SIZE: usize>(
     let mut descriptors = Vec::new();
     for message in control.drain() {
         if let RecvAncillaryMessage::ScmRights(batch) = message {
-            descriptors.extend(batch.map(Descriptor::new));
+            descriptors.extend(batch.map(SharedFd::new));
         }
     }
     Ok((bytes, descriptors))
@@ -127,13 +127,13 @@ mod tests {
         let create_file = |length| {
             let file = tempfile::tempfile().unwrap();
             file.set_len(length).unwrap();
-            (length, Descriptor::new(file))
+            (length, SharedFd::new(file))
         };
         let files: Vec<_> = (0..MAX_BATCH_SIZE as u64 + 2).map(create_file).collect();
         let (mut sender, mut receiver) = UnixStream::pair().unwrap();
         send_message(&mut sender, &files).await.unwrap();
         drop(sender);
-        let received: Vec<(u64, Descriptor)> = receive_message(&mut receiver).await.unwrap();
+        let received: Vec<(u64, SharedFd)> = receive_message(&mut receiver).await.unwrap();
         assert_eq!(received.len(), files.len());
         assert!(received.iter().all(|(length, file)| file.0.metadata().unwrap().len() == *length));
         assert_eq!(receive_message::<()>(&mut receiver).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);

@@ -2,20 +2,20 @@
 
 mod budget;
 mod channel;
-mod descriptor;
 mod hang_up;
 mod in_flight;
 mod listener;
+mod shared_fd;
 mod socket_file;
 mod transmission_lock;
 mod uri;
 
 pub use budget::MemoryBudget;
 pub use channel::{receive_message, receive_with_descriptors, send_message, wait_for_free_descriptors};
-pub use descriptor::Descriptor;
 pub use hang_up::wait_for_hang_up;
 pub use in_flight::InFlightRequests;
 pub use listener::{Connection, DetachedServer, Listener, SessionState, Shutdown};
+pub use shared_fd::SharedFd;
 pub use socket_file::SocketFile;
 pub use transmission_lock::{TransmissionGuard, TransmissionLock, is_peer_closed};
 pub use uri::{format_socket_uri, parse_socket_path};

@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::descriptor::Descriptor;
+use crate::shared_fd::SharedFd;
 use crate::socket_file::SocketFile;
 use wakedisk_executor::spawn_task;
 
@@ -30,7 +30,7 @@ const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 pub struct DetachedServer<S> {
     /// Absent if the server has only `session`.
-    pub listener: Option<Descriptor>,
+    pub listener: Option<SharedFd>,
     pub session: Option<S>,
     /// The connections that are not transmitting yet.
     pub handshakes: Vec<S>,
@@ -213,7 +213,7 @@ impl<S: SessionState> Connections<S> {
             }
         }
         if self.shutdown.is_detaching() {
-            self.detached.lock().listener = listener.into_std().ok().map(Descriptor::new);
+            self.detached.lock().listener = listener.into_std().ok().map(SharedFd::new);
             return socket_file.keep();
         }
         // The file goes first: once nothing listens, a successor may replace it.

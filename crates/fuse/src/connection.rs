@@ -8,7 +8,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 use crate::protocol::{
     FUSE_NOTIFY_INVAL_INODE, FUSE_NOTIFY_RESEND, FUSE_NOTIFY_STORE, encode_attribute_invalidation, encode_header,
@@ -21,14 +21,14 @@ const INTEREST: Interest = Interest::READABLE.add(Interest::ERROR);
 pub struct Connection(AsyncFd<Arc<File>>);
 
 /// Returns whether the file of the connection `descriptor` is unmounted and closed, or the connection is aborted.
-pub fn has_ended(descriptor: &Descriptor) -> bool {
+pub fn has_ended(descriptor: &SharedFd) -> bool {
     let mut descriptors = [PollFd::new(&descriptor.0, PollFlags::empty())];
     poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
 }
 
 impl Connection {
     /// `descriptor` must be non-blocking.
-    pub fn new(descriptor: Descriptor) -> io::Result<Self> {
+    pub fn new(descriptor: SharedFd) -> io::Result<Self> {
         // SAFETY: the file stays open and unchanged while this value shares it.
         Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor.0, INTEREST) }?))
     }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Descriptor, InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, spawn_task};
+use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, SharedFd, spawn_task};
 
 use crate::connection::Connection;
 use crate::file::{DeviceFile, FileOptions, PendingRequest, Status};
@@ -38,7 +38,7 @@ pub struct Session {
     pub(crate) path: PathBuf,
     pub(crate) file: HeldFile,
     /// A connection to the mount service. Once every process has closed it, the service waits for the next server.
-    pub(crate) lease: Descriptor,
+    pub(crate) lease: SharedFd,
 }
 
 /// Serves one device as one file. Dropping it starts to close it.

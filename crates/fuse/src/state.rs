@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut};
 use rustix::fs::MemfdFlags;
 use serde::{Deserialize, Serialize};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 const ENCODED_SIZE: usize = 32;
 
@@ -34,13 +34,13 @@ impl State {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct StateFile(Descriptor);
+pub struct StateFile(SharedFd);
 
 impl StateFile {
     pub fn create() -> io::Result<Self> {
         let file = File::from(rustix::fs::memfd_create("wakedisk-file-state", MemfdFlags::CLOEXEC)?);
         // This allocates the page, so that no later write fails.
-        file.write_all_at(&[0; ENCODED_SIZE], 0).map(|()| Self(Descriptor::new(file)))
+        file.write_all_at(&[0; ENCODED_SIZE], 0).map(|()| Self(SharedFd::new(file)))
     }
 
     pub fn read_state(&self) -> io::Result<State> {

@@ -14,7 +14,7 @@ use futures::future::OptionFuture;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 use wakedisk_store::{S3Backend, SystemEnvironment, probe_store};
 
 use crate::api_server::{ServerHandle, serve_api};
@@ -319,7 +319,7 @@ async fn start_daemon(
     let cache = Arc::new(open_cache(settings, cache_storage.clone()).await?);
     let shared = SharedResources {
         sockets: sockets.clone(),
-        api_listener: Descriptor::new(listener.try_clone()?),
+        api_listener: SharedFd::new(listener.try_clone()?),
         api_address: settings.listen.clone(),
         cache: cache.clone(),
         cache_storage,

@@ -20,7 +20,7 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_engine::AttachmentId;
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 use crate::access::allow_search;
 use crate::crash_attribution::JOURNAL_EXTENSION;
@@ -74,7 +74,7 @@ impl SocketDirectory {
     }
 
     /// Continues to use the directory `path` of a running daemon, which has shared its `lock`.
-    pub fn inherit(path: &Path, lock: &Descriptor) -> anyhow::Result<Self> {
+    pub fn inherit(path: &Path, lock: &SharedFd) -> anyhow::Result<Self> {
         Self::new(std::path::absolute(path)?.components().collect(), lock.duplicate()?)
     }
 
@@ -95,9 +95,9 @@ impl SocketDirectory {
         .await?
     }
 
-    pub fn share_lock(&self) -> anyhow::Result<Descriptor> {
+    pub fn share_lock(&self) -> anyhow::Result<SharedFd> {
         self.restore()?;
-        Ok(Descriptor::new(self.lock_file.lock().try_clone()?))
+        Ok(SharedFd::new(self.lock_file.lock().try_clone()?))
     }
 
     /// Lists the attachments that have any file but a journal.

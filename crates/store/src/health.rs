@@ -6,18 +6,18 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::{Method, Progress, Requester, StoreError};
+use crate::{Method, ProgressTracker, Requester, StoreError};
 
 /// A failure is persistent at the first rejection, or after this many timeouts and server errors of one operation.
 const PERSISTENT_ERROR_COUNT: u32 = 4;
 /// A failure of any kind, throttling too, is also persistent this long after the operation's first error. The
-/// silence before a timeout counts as a part of that error.
+/// inactivity before a timeout counts as a part of that error.
 const PERSISTENT_ERROR_AGE: Duration = Duration::from_secs(8);
-/// A request in flight is reported after `PERSISTENT_ERROR_AGE` of silence, or after this multiple of the longest
-/// silence before a recent success if that is more: a proxy that buffers an upload hides its progress.
-const SILENCE_FACTOR: u32 = 2;
+/// A request in flight is reported after `PERSISTENT_ERROR_AGE` of inactivity, or after this multiple of the longest
+/// inactivity before a recent success if that is more: a proxy that buffers an upload hides its progress.
+const INACTIVITY_FACTOR: u32 = 2;
 /// How long a success counts as recent.
-const SILENCE_RETENTION: Duration = Duration::from_secs(300);
+const INACTIVITY_RETENTION: Duration = Duration::from_secs(300);
 /// How long a rejection is reported after its operation was cancelled. A rejected delete has no such limit, because it
 /// stalls nothing and the next attempt can be minutes away.
 const REJECTION_RETENTION: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ struct RetriedFailure {
     failure: Failure,
     persistent_at: Instant,
     /// An attempt that was sent before `persistent_at`, and its progress time at that point.
-    attempt: Option<(Progress, Instant)>,
+    attempt: Option<(ProgressTracker, Instant)>,
 }
 
 impl RetriedFailure {
@@ -52,12 +52,12 @@ impl RetriedFailure {
     }
 }
 
-/// A request in flight, which fails for as long as its silence plus `earlier_silence` reaches `State::get_max_silence`.
+/// A request in flight, which fails for as long as its inactivity plus `earlier_inactivity` reaches `State::get_max_inactivity`.
 struct SilentRequest {
     failure: Failure,
-    progress: Progress,
+    progress: ProgressTracker,
     /// The timeouts of the operation's earlier attempts.
-    earlier_silence: Duration,
+    earlier_inactivity: Duration,
 }
 
 #[derive(Default)]
@@ -68,9 +68,9 @@ struct State {
     retried: BTreeMap<u64, RetriedFailure>,
     silent: BTreeMap<u64, SilentRequest>,
     next_failure_id: u64,
-    /// The silence before each recent success, and the time of that success, oldest first. Each is longer than all
-    /// later ones, and long enough to raise `get_max_silence`.
-    longest_silences: Vec<(Duration, Instant)>,
+    /// The inactivity before each recent success, and the time of that success, oldest first. Each is longer than all
+    /// later ones, and long enough to raise `get_max_inactivity`.
+    longest_inactivities: Vec<(Duration, Instant)>,
     /// For each method, the latest rejection that is no longer retried, and when its operation ended.
     abandoned: [Option<(Failure, Instant)>; Method::ALL.len()],
     /// By method, and by whether the failure was persistent.
@@ -78,18 +78,19 @@ struct State {
 }
 
 impl State {
-    /// Returns the silence after which a request in flight is reported.
-    fn get_max_silence(&self) -> Duration {
-        let recent = self.longest_silences.iter().find(|(_, succeeded_at)| succeeded_at.elapsed() < SILENCE_RETENTION);
-        recent.map_or(PERSISTENT_ERROR_AGE, |(duration, _)| SILENCE_FACTOR * *duration)
+    /// Returns the inactivity after which a request in flight is reported.
+    fn get_max_inactivity(&self) -> Duration {
+        let recent =
+            self.longest_inactivities.iter().find(|(_, succeeded_at)| succeeded_at.elapsed() < INACTIVITY_RETENTION);
+        recent.map_or(PERSISTENT_ERROR_AGE, |(duration, _)| INACTIVITY_FACTOR * *duration)
     }
 
-    fn record_silence(&mut self, silence_duration: Duration) {
-        if SILENCE_FACTOR * silence_duration > PERSISTENT_ERROR_AGE {
-            self.longest_silences.retain(|(duration, succeeded_at)| {
-                *duration > silence_duration && succeeded_at.elapsed() < SILENCE_RETENTION
+    fn record_inactivity(&mut self, inactivity_duration: Duration) {
+        if INACTIVITY_FACTOR * inactivity_duration > PERSISTENT_ERROR_AGE {
+            self.longest_inactivities.retain(|(duration, succeeded_at)| {
+                *duration > inactivity_duration && succeeded_at.elapsed() < INACTIVITY_RETENTION
             });
-            self.longest_silences.push((silence_duration, Instant::now()));
+            self.longest_inactivities.push((inactivity_duration, Instant::now()));
         }
     }
 }
@@ -106,8 +107,8 @@ impl Health {
         });
         let retried = state.retried.values().filter(|retried| retried.is_persistent()).map(|retried| &retried.failure);
         let silent = state.silent.values().filter_map(|request| {
-            let silence_duration = request.earlier_silence + request.progress.get_progress_time().elapsed();
-            (silence_duration >= state.get_max_silence()).then_some(&request.failure)
+            let inactivity_duration = request.earlier_inactivity + request.progress.get_progress_time().elapsed();
+            (inactivity_duration >= state.get_max_inactivity()).then_some(&request.failure)
         });
         retried.chain(abandoned).chain(silent).find(|failure| predicate(failure)).cloned()
     }
@@ -127,10 +128,10 @@ impl Health {
 struct ErrorHistory {
     /// Excludes throttling.
     error_count: u32,
-    /// When the first error, with the silence before it, reaches `PERSISTENT_ERROR_AGE`.
+    /// When the first error, with the inactivity before it, reaches `PERSISTENT_ERROR_AGE`.
     old_at: Option<Instant>,
     /// The sum of the timeouts that have expired.
-    total_silence: Duration,
+    total_inactivity: Duration,
     /// The operation's key in `State::retried`.
     failure_id: Option<u64>,
 }
@@ -147,9 +148,9 @@ pub(crate) struct Operation<'a> {
 }
 
 /// Removes its key from `State::silent` when it is dropped.
-struct SilenceReport<'a>(&'a Health, u64);
+struct InactivityReport<'a>(&'a Health, u64);
 
-impl Drop for SilenceReport<'_> {
+impl Drop for InactivityReport<'_> {
     fn drop(&mut self) {
         self.0.0.lock().silent.remove(&self.1);
     }
@@ -165,12 +166,12 @@ impl Operation<'_> {
     }
 
     /// Returns the sum of the timeouts that have expired.
-    pub fn get_total_silence(&self) -> Duration {
-        self.errors.lock().total_silence
+    pub fn get_total_inactivity(&self) -> Duration {
+        self.errors.lock().total_inactivity
     }
 
     /// Notes that the attempt of `progress` is being sent.
-    pub fn record_attempt(&self, progress: &Progress) {
+    pub fn record_attempt(&self, progress: &ProgressTracker) {
         let Some(failure_id) = self.errors.lock().failure_id else { return };
         let mut state = self.health.0.lock();
         if let Some(retried) = state.retried.get_mut(&failure_id).filter(|retried| !retried.is_persistent()) {
@@ -178,40 +179,40 @@ impl Operation<'_> {
         }
     }
 
-    /// Returns once the attempt of `progress` has been silent for `timeout`, and reports a long silence before that.
-    pub async fn wait_for_timeout(&self, progress: &Progress, timeout: Duration) {
-        let earlier_silence = self.get_total_silence();
+    /// Returns once the attempt of `progress` has been silent for `timeout`, and reports a long inactivity before that.
+    pub async fn wait_for_timeout(&self, progress: &ProgressTracker, timeout: Duration) {
+        let earlier_inactivity = self.get_total_inactivity();
         let mut _report = None;
         loop {
-            let max_silence = self.health.0.lock().get_max_silence();
-            let remaining_silence = max_silence.saturating_sub(earlier_silence);
+            let max_inactivity = self.health.0.lock().get_max_inactivity();
+            let remaining_inactivity = max_inactivity.saturating_sub(earlier_inactivity);
             // After timeouts of `PERSISTENT_ERROR_AGE` in all, `record_error` has made the failure persistent.
-            if earlier_silence >= PERSISTENT_ERROR_AGE || remaining_silence >= timeout {
+            if earlier_inactivity >= PERSISTENT_ERROR_AGE || remaining_inactivity >= timeout {
                 break;
             }
-            progress.wait_for_stall(remaining_silence).await;
+            progress.wait_for_stall(remaining_inactivity).await;
             let mut state = self.health.0.lock();
-            if state.get_max_silence() > max_silence {
+            if state.get_max_inactivity() > max_inactivity {
                 continue;
             }
-            let error = StoreError::Unavailable(format!("no response for {} s", max_silence.as_secs()));
+            let error = StoreError::Unavailable(format!("no response for {} s", max_inactivity.as_secs()));
             let failure = self.create_failure(error.clone(), true);
             state.next_failure_id += 1;
             let failure_id = state.next_failure_id;
-            let request = SilentRequest { failure, progress: progress.clone(), earlier_silence };
+            let request = SilentRequest { failure, progress: progress.clone(), earlier_inactivity };
             state.silent.insert(failure_id, request);
-            _report = Some(SilenceReport(self.health, failure_id));
+            _report = Some(InactivityReport(self.health, failure_id));
             self.log_error(state, &error, true);
             break;
         }
         progress.wait_for_stall(timeout).await;
     }
 
-    /// `silence_duration` is the time from the attempt's last progress to its response.
-    pub fn record_success(&self, silence_duration: Duration) {
+    /// `inactivity_duration` is the time from the attempt's last progress to its response.
+    pub fn record_success(&self, inactivity_duration: Duration) {
         let mut state = self.health.0.lock();
         state.last_error = None;
-        state.record_silence(silence_duration);
+        state.record_inactivity(inactivity_duration);
         if let Some(failure_id) = self.errors.lock().failure_id.take() {
             state.retried.remove(&failure_id);
         }
@@ -220,14 +221,14 @@ impl Operation<'_> {
             .take_if(|(failure, _)| failure.key.split('/').next() == self.key.split('/').next());
     }
 
-    /// `silence_duration` is how long ago the failure began: the timeout that has expired, or zero for a response.
-    pub fn record_error(&self, error: &StoreError, silence_duration: Duration) {
+    /// `inactivity_duration` is how long ago the failure began: the timeout that has expired, or zero for a response.
+    pub fn record_error(&self, error: &StoreError, inactivity_duration: Duration) {
         let (mut state, mut errors, now) = (self.health.0.lock(), self.errors.lock(), Instant::now());
         if self.method != Method::Delete {
             state.last_error = Some(error.clone());
         }
-        errors.total_silence += silence_duration;
-        let old_at = *errors.old_at.get_or_insert(now + PERSISTENT_ERROR_AGE.saturating_sub(silence_duration));
+        errors.total_inactivity += inactivity_duration;
+        let old_at = *errors.old_at.get_or_insert(now + PERSISTENT_ERROR_AGE.saturating_sub(inactivity_duration));
         let is_throttled = *error == StoreError::Throttled;
         if !is_throttled {
             errors.error_count = errors.error_count.saturating_add(1);

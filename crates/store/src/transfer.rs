@@ -52,21 +52,21 @@ impl Priority {
 
 tokio::task_local! {
     static PRIORITY: Priority;
-    static PROGRESS: Progress;
+    static PROGRESS: ProgressTracker;
 }
 
 /// When the requests of one operation last made progress.
 #[derive(Clone)]
-pub struct Progress(Arc<ProgressState>);
+pub struct ProgressTracker(Arc<ProgressState>);
 
 struct ProgressState {
     /// The operation that this one is part of.
-    parent: Option<Progress>,
+    parent: Option<ProgressTracker>,
     /// The most bytes that any one request has transferred, and when it got there.
     furthest: Mutex<(u64, Instant)>,
 }
 
-impl Progress {
+impl ProgressTracker {
     /// Starts an operation, as part of the current one if there is any.
     pub fn start() -> Self {
         Self(Arc::new(ProgressState { parent: Self::get_current(), furthest: Mutex::new((0, Instant::now())) }))
@@ -124,7 +124,7 @@ impl Progress {
 
 /// Like `tokio::time::timeout`, but `timeout` starts again whenever one of `requests` makes progress.
 pub async fn run_until_stalled<F: Future>(timeout: Duration, requests: F) -> Option<F::Output> {
-    let progress = Progress::start();
+    let progress = ProgressTracker::start();
     let requests = pin!(progress.scope(requests));
     tokio::select! {
         biased;
@@ -147,7 +147,7 @@ mod tests {
     async fn transfer_slowly(step_bytes: u64) {
         for step in 1..=10 {
             sleep(Duration::from_secs(1)).await;
-            Progress::get_current().unwrap().record_transfer(step * step_bytes);
+            ProgressTracker::get_current().unwrap().record_transfer(step * step_bytes);
         }
     }
 
@@ -163,7 +163,7 @@ mod tests {
         let started_at = Instant::now();
         let retries = async {
             for _ in 0..3 {
-                Progress::get_current().unwrap().record_wait(0);
+                ProgressTracker::get_current().unwrap().record_wait(0);
                 transfer_slowly(PROGRESS_STEP_BYTES).await;
             }
         };
@@ -184,7 +184,7 @@ mod tests {
             assert_eq!(Priority::get_current(), Some(Priority::Pack));
             for step in 1..=100 {
                 sleep(Duration::from_millis(100)).await;
-                Progress::get_current().unwrap().record_transfer(step * PROGRESS_STEP_BYTES);
+                ProgressTracker::get_current().unwrap().record_transfer(step * PROGRESS_STEP_BYTES);
             }
             Ok(ETag(String::new()))
         }

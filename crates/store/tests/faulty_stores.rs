@@ -11,7 +11,8 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use wakedisk_dev_store::{DEFAULT_BUCKET, DevStore, DevStoreArgs, SECRET_ACCESS_KEY};
 use wakedisk_store::{
-    Backend, Class, Progress, PutCondition, S3Backend, S3Options, Store, StoreError, SystemEnvironment, probe_store,
+    Backend, Class, ProgressTracker, PutCondition, S3Backend, S3Options, Store, StoreError, SystemEnvironment,
+    probe_store,
 };
 
 /// Returns the status and body of the proxy's own response, or `None` to forward the request.
@@ -184,7 +185,7 @@ async fn each_page_of_a_listing_restarts_its_timeout() {
         let body = EMPTY_LISTING.1.replace("false</IsTruncated>", &format!("true</IsTruncated>{token}"));
         Some(if page_index == 0 { (200, body.leak()) } else { EMPTY_LISTING })
     };
-    let (backend, progress) = (create_backend(&start_proxy(rule).await), Progress::start());
+    let (backend, progress) = (create_backend(&start_proxy(rule).await), ProgressTracker::start());
     let started_at = progress.get_progress_time();
     progress.scope(backend.list("heads/", None, 10)).await.unwrap();
     assert_eq!(PAGE_COUNT.load(Relaxed), 2);

@@ -18,7 +18,7 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::{Queue, QueueState};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 use wakedisk_export::Spawner;
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
@@ -295,11 +295,11 @@ impl VhostUserBackendReqHandlerMut for Controller {
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or(Error::InvalidOperation("a queue needs a kick descriptor"))?;
-        self.update_ring(index.into(), |ring| ring.kick = Some(Descriptor::new(Descriptor::set_close_on_exec(file))))
+        self.update_ring(index.into(), |ring| ring.kick = Some(SharedFd::new(SharedFd::set_close_on_exec(file))))
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
-        self.update_ring(index.into(), |ring| ring.call = file.map(Descriptor::set_close_on_exec).map(Descriptor::new))
+        self.update_ring(index.into(), |ring| ring.call = file.map(SharedFd::set_close_on_exec).map(SharedFd::new))
     }
 
     fn set_vring_err(&mut self, _index: u8, _file: Option<File>) -> Result<()> {
@@ -325,7 +325,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
     }
 
     fn set_inflight_fd(&mut self, request: &VhostUserInflight, file: File) -> Result<()> {
-        let file = Descriptor::new(Descriptor::set_close_on_exec(file));
+        let file = SharedFd::new(SharedFd::set_close_on_exec(file));
         let config = InflightConfig { file, queue_count: request.num_queues, queue_size: request.queue_size };
         self.update_device(|controller| InflightRegion::open(config).map(|region| controller.inflight = Some(region)))
     }

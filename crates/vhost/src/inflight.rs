@@ -18,7 +18,7 @@ use vm_memory::{
     Address, Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
     VolatileMemory,
 };
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 use crate::config::{MAX_QUEUE_COUNT, MAX_QUEUE_SIZE};
 use crate::session::InflightConfig;
@@ -42,7 +42,7 @@ impl InflightRegion {
         let file = File::from(rustix::fs::memfd_create("wakedisk-inflight", flags)?);
         file.set_len(compute_region_size(queue_count, queue_size)? as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Self::open(InflightConfig { file: Descriptor::new(file), queue_count, queue_size })
+        Self::open(InflightConfig { file: SharedFd::new(file), queue_count, queue_size })
     }
 
     /// Accepts only a file like those of [`Self::create`], which cannot raise SIGBUS.
@@ -182,7 +182,7 @@ mod tests {
         file.set_len(64).unwrap();
         let config = InflightRegion::create(1, 8).unwrap().config;
         assert!(InflightRegion::open(config.clone()).is_ok());
-        assert!(InflightRegion::open(InflightConfig { file: Descriptor::new(file), ..config.clone() }).is_err());
+        assert!(InflightRegion::open(InflightConfig { file: SharedFd::new(file), ..config.clone() }).is_err());
         assert!(InflightRegion::open(InflightConfig { queue_count: 2, ..config }).is_err());
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{GuestAddress, GuestMemoryMmap, GuestRegionMmap};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 use crate::memory_fault::{MemoryFault, RegionGuard};
 use crate::session::Region;
@@ -59,12 +59,12 @@ impl MemoryTable {
                 metadata.len()
             )));
         }
-        let mapping = region.mmap_region(Descriptor::set_close_on_exec(file)).map_err(io::Error::other)?;
+        let mapping = region.mmap_region(SharedFd::set_close_on_exec(file)).map_err(io::Error::other)?;
         // SAFETY: the range is `mapping`, and this advice only excludes it from core dumps.
         if unsafe { libc::madvise(mapping.as_ptr().cast(), mapping.size(), libc::MADV_DONTDUMP) } != 0 {
             return Err(io::Error::last_os_error());
         }
-        let file = Descriptor(mapping.file_offset().expect("the region maps a file").arc().clone());
+        let file = SharedFd(mapping.file_offset().expect("the region maps a file").arc().clone());
         let mapping = GuestRegionMmap::new(mapping, GuestAddress(region.guest_phys_addr))
             .ok_or_else(|| io::Error::other("a memory region exceeds the guest address space"))?;
         let mapping = Arc::new(mapping);

@@ -80,7 +80,7 @@ struct Worker {
 }
 
 #[derive(PartialEq)]
-enum Progress {
+enum PollOutcome {
     Advanced,
     Empty,
     /// The next request must wait until one in flight completes.
@@ -140,7 +140,7 @@ impl Worker {
             self.recovered = Some(RecoveredRing::new(queue, memory, &head_indexes)?);
         }
         while self.recovered.as_ref().is_some_and(RecoveredRing::has_requests) {
-            if self.start_request()? != Progress::Advanced {
+            if self.start_request()? != PollOutcome::Advanced {
                 let completion = self.in_flight.wait_for_next().await;
                 self.finish_request(completion.ok_or_else(|| io::Error::other("cannot read a recovered request"))?)?;
             }
@@ -179,9 +179,9 @@ impl Worker {
             }
             now = Instant::now();
             match progress {
-                Progress::Throttled if self.in_flight.len() == in_flight_count => return Poll::Pending,
-                Progress::Advanced | Progress::Throttled => {}
-                Progress::Empty => {
+                PollOutcome::Throttled if self.in_flight.len() == in_flight_count => return Poll::Pending,
+                PollOutcome::Advanced | PollOutcome::Throttled => {}
+                PollOutcome::Empty => {
                     let idle_time = now - *self.idle_since.get_or_insert(now);
                     if !self.is_polling_useful || idle_time >= POLLING_PERIOD {
                         ready!(self.poll_kick(context, kick))?;
@@ -211,26 +211,28 @@ impl Worker {
     }
 
     /// Returns the outcome of the last attempt, and the number of requests started.
-    fn start_batch(&mut self) -> io::Result<(Progress, usize)> {
+    fn start_batch(&mut self) -> io::Result<(PollOutcome, usize)> {
         for started_count in 0..BATCH_SIZE {
             let progress = self.start_request()?;
-            if progress != Progress::Advanced {
+            if progress != PollOutcome::Advanced {
                 return Ok((progress, started_count));
             }
         }
-        Ok((Progress::Advanced, BATCH_SIZE))
+        Ok((PollOutcome::Advanced, BATCH_SIZE))
     }
 
-    fn start_request(&mut self) -> io::Result<Progress> {
+    fn start_request(&mut self) -> io::Result<PollOutcome> {
         let QueueSetup { queue, memory, memory_fault, disk, is_write_through, .. } = &mut self.setup;
         let memory = &*memory;
         let (queue, ring_memory) =
             self.recovered.as_mut().map_or((queue, memory), |ring| (&mut ring.queue, &ring.memory));
         // Only a guest that submits a descriptor twice has more requests than this.
         if self.in_flight.len() >= queue.size().into() {
-            return Ok(Progress::Throttled);
+            return Ok(PollOutcome::Throttled);
         }
-        let Some(chain) = queue.iter(ring_memory).map_err(io::Error::other)?.next() else { return Ok(Progress::Empty) };
+        let Some(chain) = queue.iter(ring_memory).map_err(io::Error::other)?.next() else {
+            return Ok(PollOutcome::Empty);
+        };
         let head_index = chain.head_index();
         self.sequence_number += 1;
         // Without a status byte, the guest could take a request that was never executed for a success.
@@ -259,7 +261,7 @@ impl Worker {
             Ok(operation) => return self.start_operation(head_index, request, operation, None),
         };
         let written_length = request.complete(memory, result);
-        self.add_used(self.sequence_number, head_index, written_length).map(|()| Progress::Advanced)
+        self.add_used(self.sequence_number, head_index, written_length).map(|()| PollOutcome::Advanced)
     }
 
     /// Starts a request that may wait, or returns it to the queue. `payload` is the data of a write, if already copied.
@@ -269,11 +271,11 @@ impl Worker {
         mut request: Request,
         operation: Operation,
         payload: Option<Bytes>,
-    ) -> io::Result<Progress> {
+    ) -> io::Result<PollOutcome> {
         let reserved_bytes = operation.get_payload_length() + request.get_overhead_bytes();
         if !self.try_reserve(reserved_bytes) {
             self.recovered.as_mut().map_or(&mut self.setup.queue, |ring| &mut ring.queue).go_to_previous_position();
-            return Ok(Progress::Throttled);
+            return Ok(PollOutcome::Throttled);
         }
         let payload = match (payload, operation) {
             (None, Operation::Write { length, .. }) => {
@@ -301,7 +303,7 @@ impl Worker {
         } else {
             spawn_task(execution).map(|result| create_completion(result.unwrap_or(Err(Failure::Io)))).boxed()
         });
-        Ok(Progress::Advanced)
+        Ok(PollOutcome::Advanced)
     }
 
     /// A queue with nothing in flight is always admitted, since no completion would wake it.

@@ -21,7 +21,7 @@ use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE, VhostUse
 use vhost::vhost_user::{BackendReqHandler, Error};
 use wakedisk_block::BlockDevice;
 use wakedisk_export::{
-    Connection, Descriptor, DetachedServer, Listener, Shutdown, TransmissionLock, format_socket_uri,
+    Connection, DetachedServer, Listener, SharedFd, Shutdown, TransmissionLock, format_socket_uri,
     receive_with_descriptors, wait_for_hang_up,
 };
 
@@ -50,7 +50,7 @@ struct Export {
     disk: Arc<Disk>,
     transmission_lock: TransmissionLock<UnixStream>,
     /// The socket on which the transmitting VMM receives notifications.
-    backend_channel: parking_lot::Mutex<Option<Descriptor>>,
+    backend_channel: parking_lot::Mutex<Option<SharedFd>>,
     /// The size that the transmitting VMM last read from this server, or 0.
     reported_size: AtomicU64,
     /// Whether a VMM that reconnected would have completed requests executed again.
@@ -194,7 +194,7 @@ async fn serve_connection(
         // The session keeps the export, so a VMM that waits for it must not start.
         std::mem::forget(guard);
         let device = Controller::export_config(&controller).await?;
-        return Ok(Some(Session { socket: Descriptor::new(stream.try_clone()?), backend_channel, device }));
+        return Ok(Some(Session { socket: SharedFd::new(stream.try_clone()?), backend_channel, device }));
     }
     if !shutdown.token.is_cancelled() {
         export.disk.device.record_disconnection();

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 /// A connection between two control messages, with no request in flight.
 #[derive(Serialize, Deserialize)]
 pub struct Session {
-    pub(crate) socket: Descriptor,
+    pub(crate) socket: SharedFd,
     /// The socket on which the VMM receives notifications.
-    pub(crate) backend_channel: Option<Descriptor>,
+    pub(crate) backend_channel: Option<SharedFd>,
     pub(crate) device: DeviceConfig,
 }
 
@@ -26,7 +26,7 @@ pub struct DeviceConfig {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InflightConfig {
-    pub file: Descriptor,
+    pub file: SharedFd,
     pub queue_count: u16,
     pub queue_size: u16,
 }
@@ -37,7 +37,7 @@ pub struct Region {
     pub size: u64,
     pub vmm_address: u64,
     pub file_offset: u64,
-    pub file: Descriptor,
+    pub file: SharedFd,
 }
 
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -46,8 +46,8 @@ pub struct RingConfig {
     /// The VMM's addresses of the descriptor table, the available ring and the used ring.
     pub addresses: Option<[u64; 3]>,
     pub next_available_index: u16,
-    pub kick: Option<Descriptor>,
-    pub call: Option<Descriptor>,
+    pub kick: Option<SharedFd>,
+    pub call: Option<SharedFd>,
     pub is_enabled: bool,
 }
 

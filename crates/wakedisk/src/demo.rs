@@ -85,13 +85,13 @@ impl Demo {
         print_result(&format!("the flush stalled, and succeeded after {:.2?}", start_time.elapsed()))
     }
 
-    async fn take_disk_from_paused_host(&self, zombie: &Guest, host_index: usize) -> Result<()> {
-        let host = self.setup.get_cluster()?.get_host(zombie.disk.host_index);
-        zombie.session.write(0, 4, Compressibility::TWO_TO_ONE).await?;
+    async fn take_disk_from_paused_host(&self, stale_holder: &Guest, host_index: usize) -> Result<()> {
+        let host = self.setup.get_cluster()?.get_host(stale_holder.disk.host_index);
+        stale_holder.session.write(0, 4, Compressibility::TWO_TO_ONE).await?;
         host.pause()?;
         let guest = self.wake_disk(host_index, true).await?;
         host.resume()?;
-        match zombie.session.flush().await {
+        match stale_holder.session.flush().await {
             Ok(()) => bail!("{} acknowledged a flush after it lost the disk", host.name()),
             Err(error) => {
                 print_result(&format!("{} resumed, and its guest's flush was refused: {error}", host.name()))?

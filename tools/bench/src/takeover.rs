@@ -215,7 +215,7 @@ impl Experiment {
         Ok(self.report)
     }
 
-    /// Silences the zone of the host with `host_index` for the rest of the run.
+    /// Drops all traffic of the zone of the host with `host_index` for the rest of the run.
     async fn lose_zone(&self, host_index: usize) -> Result<()> {
         let cluster = self.setup.get_cluster()?;
         if !cluster.log_servers().is_empty() {
@@ -246,8 +246,12 @@ impl Experiment {
         };
         self.report.add_latency("other_disk_stall_ms", results.iter().map(get_stall).collect());
         collect_samples(&self.guests[1..], results)?;
-        let zombie = std::mem::replace(&mut self.guests[0], new_guest);
-        ensure!(zombie.session.flush().await.is_err(), "{} acknowledged a flush after it lost the disk", host.name());
+        let stale_holder = std::mem::replace(&mut self.guests[0], new_guest);
+        ensure!(
+            stale_holder.session.flush().await.is_err(),
+            "{} acknowledged a flush after it lost the disk",
+            host.name()
+        );
         Ok(())
     }
 

@@ -85,7 +85,7 @@ impl OperationKind {
     ];
 }
 
-/// Usually returns a host that has the disk open, which may be a zombie.
+/// Usually returns a host that has the disk open, which may be a stale holder.
 fn choose_holder(world: &World, record: &DiskRecord, fallback: &Arc<Host>) -> Arc<Host> {
     let mut holders = world.get_running_hosts();
     holders.retain(|host| host.get_open_disk(record).is_some());

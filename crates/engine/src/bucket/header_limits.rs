@@ -10,7 +10,7 @@ use crate::util::memory::{MemoryBudget, Reservation};
 /// The buffers of one connection, with a header as it is stored.
 const READ_SIZE: u64 = 64 << 10;
 const MIN_READ_COUNT: usize = 256;
-/// A `RecordCopy`, with the allocation of its disk name.
+/// A `StoredRecord`, with the allocation of its disk name.
 const ENTRY_SIZE: u64 = 160;
 /// Decoded headers may use the pool size divided by this.
 const DECODED_POOL_DIVISOR: u64 = 4;

@@ -81,7 +81,7 @@ impl RecordLocation {
 }
 
 /// One copy of a record.
-pub(crate) struct RecordCopy {
+pub(crate) struct StoredRecord {
     pub entry: CommitEntry,
     pub location: RecordLocation,
 }
@@ -92,11 +92,11 @@ pub(crate) fn locate_copies(
     slot: SlotId,
     mut offset: u64,
     entries: Vec<CommitEntry>,
-) -> impl Iterator<Item = RecordCopy> {
+) -> impl Iterator<Item = StoredRecord> {
     entries.into_iter().map(move |entry| {
         let location = RecordLocation { slot, source, offset, length: entry.length };
         offset = location.get_range().end;
-        RecordCopy { entry, location }
+        StoredRecord { entry, location }
     })
 }
 

@@ -45,7 +45,7 @@ pub(crate) use self::index_writer::{HolderEntryGuard, IndexWriter, RetiredEntry}
 pub(crate) use self::key_ranges::{IndexPage, KeyRange, compare_keys, compare_names, get_last_key, scan_pages};
 pub(crate) use self::listing::has_confirmed_packs;
 pub(crate) use self::locations::{
-    ReadUnit, RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, locate_copies,
+    ReadUnit, RecordLocation, SlotId, SourceId, StoredRecord, compute_read_size, locate_copies,
 };
 pub(crate) use self::log_servers::{LogServers, create_stream_id};
 pub use self::log_stores::LogStoreConnector;

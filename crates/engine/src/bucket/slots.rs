@@ -13,7 +13,7 @@ use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store
 
 use super::header_limits::{HeaderLimits, HeaderPermit};
 use super::listing::explain_missing_object;
-use super::locations::{RecordCopy, RecordLocation, SlotId, SourceId, compute_read_size, get_span, locate_copies};
+use super::locations::{RecordLocation, SlotId, SourceId, StoredRecord, compute_read_size, get_span, locate_copies};
 use super::{Deleter, Precondition};
 use crate::error::{EngineError, Result};
 use crate::util::memory::{MemoryBudget, MemoryPool, Reservation};
@@ -29,7 +29,7 @@ const MAX_TRAILER_READ_COUNT: usize = 8;
 /// The header of a commit object.
 #[derive(Default)]
 pub(crate) struct IndexedCommit {
-    pub copies: Vec<RecordCopy>,
+    pub copies: Vec<StoredRecord>,
     /// See [`CommitHeader::Records`].
     pub ends: Vec<u64>,
     pub group_ends: Vec<GroupEnds>,

@@ -25,7 +25,7 @@ const STORE_LABELS: [&str; LOG_STORE_COUNT] = ["0", "1", "2"];
 /// Fails for a store that is misconfigured or incompatible. One that is unavailable is probed before its first use.
 pub(super) async fn probe_log_stores(log_stores: &[Arc<LogStore>]) -> Result<()> {
     let check_store = async |log_store: &Arc<LogStore>| {
-        let wait_for_silence = async {
+        let wait_for_inactivity = async {
             // Any response will do, and no log has this id.
             let read = log_store.read_marker(Class::Control, 0.into(), 0);
             if timeout(STEP_TIMEOUT, read).await.is_ok() {
@@ -35,7 +35,7 @@ pub(super) async fn probe_log_stores(log_stores: &[Arc<LogStore>]) -> Result<()>
         tokio::select! {
             biased;
             result = log_store.probe_once() => Some(result),
-            () = wait_for_silence => None,
+            () = wait_for_inactivity => None,
         }
     };
     let (results, alias_result) =

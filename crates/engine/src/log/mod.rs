@@ -44,7 +44,7 @@ use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::metrics::Counters;
 use crate::pacing::commit::LARGE_RECORD_BYTES;
-use crate::pacing::window::Window;
+use crate::pacing::window::PrefetchWindow;
 use crate::protocol::descriptor::{HostStatus, open_log};
 use crate::util::supervisor::Supervisor;
 use crate::util::token_bucket::TokenBucket;
@@ -304,7 +304,7 @@ pub(crate) struct LogWriter {
     pub supervisor: Arc<Supervisor>,
     pub counters: Arc<Counters>,
     pub store: Arc<Store>,
-    pub window: Arc<Window>,
+    pub window: Arc<PrefetchWindow>,
     pub descriptors: Arc<DescriptorStore>,
     pub gate: Arc<FormatGate>,
     pub slots: Arc<SlotStore>,

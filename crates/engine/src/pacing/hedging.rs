@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use wakedisk_store::{Class, Direction, Store};
 
 use super::backlog::Backlog;
-use super::window::Window;
+use super::window::PrefetchWindow;
 use crate::config::EngineConfig;
 use crate::util::bounded_map::{BoundedMap, create_bounded_map};
 use crate::util::token_bucket::TokenBucket;
@@ -51,7 +51,7 @@ pub(crate) fn scope_write_hedging<F: Future>(is_hedged: bool, operation: F) -> i
 
 pub(crate) struct HedgeBudget {
     store: Arc<Store>,
-    window: Arc<Window>,
+    window: Arc<PrefetchWindow>,
     backlog: Backlog,
     hedge_count: usize,
     hedges: Mutex<TokenBucket>,
@@ -64,7 +64,7 @@ pub(crate) struct HedgeBudget {
 }
 
 impl HedgeBudget {
-    pub fn new(config: &EngineConfig, store: Arc<Store>, window: Arc<Window>, backlog: Backlog) -> Arc<Self> {
+    pub fn new(config: &EngineConfig, store: Arc<Store>, window: Arc<PrefetchWindow>, backlog: Backlog) -> Arc<Self> {
         Arc::new(Self {
             store,
             window,

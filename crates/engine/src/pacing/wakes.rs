@@ -8,7 +8,7 @@ use az::SaturatingAs;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_format::ManifestRef;
 
-use super::window::Window;
+use super::window::PrefetchWindow;
 
 /// Of those with the greatest weight.
 const MAX_CONCURRENT_WAKES: u32 = 4;
@@ -26,12 +26,12 @@ fn compute_weight(manifest: &ManifestRef) -> u32 {
 }
 
 pub(crate) struct WakeAdmission {
-    window: Arc<Window>,
+    window: Arc<PrefetchWindow>,
     permits: Arc<Semaphore>,
 }
 
 impl WakeAdmission {
-    pub fn new(window: Arc<Window>) -> Self {
+    pub fn new(window: Arc<PrefetchWindow>) -> Self {
         Self { window, permits: Arc::new(Semaphore::new((MAX_CONCURRENT_WAKES * MAX_WEIGHT) as usize)) }
     }
 
@@ -66,7 +66,7 @@ async fn queues_wakes_only_on_a_busy_host_and_bounds_each_permit() {
         let pack = wakedisk_format::PackId { disk_id: 0.into(), position: Default::default() };
         let history = Some(wakedisk_format::Location { pack, offset: 0, length: history_size });
         let manifest = ManifestRef { history, ..ManifestRef::default() };
-        let window = Window::new();
+        let window = PrefetchWindow::new();
         for _ in 0..commit_count {
             tokio::time::advance(Duration::from_millis(10)).await;
             window.record_commit(Duration::from_millis(100));

@@ -83,7 +83,7 @@ impl State {
     }
 }
 
-pub(crate) struct Window {
+pub(crate) struct PrefetchWindow {
     state: Mutex<State>,
     released: Notify,
     /// A FIFO queue, whose first request waits for `released`.
@@ -93,7 +93,7 @@ pub(crate) struct Window {
 }
 
 /// Counts bytes as in flight until it is dropped.
-pub(crate) struct WindowPermit(Arc<Window>, u64);
+pub(crate) struct WindowPermit(Arc<PrefetchWindow>, u64);
 
 impl Drop for WindowPermit {
     fn drop(&mut self) {
@@ -102,7 +102,7 @@ impl Drop for WindowPermit {
     }
 }
 
-impl Window {
+impl PrefetchWindow {
     pub fn new() -> Arc<Self> {
         let state = State {
             in_flight_bytes: 0,
@@ -154,7 +154,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     /// Records commits that take 20 to 200 ms, plus `get_delay_ms` of the MiB in flight. Returns the final limit in MiB.
-    async fn run_commits(window: &Arc<Window>, is_prefetching: bool, get_delay_ms: impl Fn(u64) -> u64) -> u64 {
+    async fn run_commits(window: &Arc<PrefetchWindow>, is_prefetching: bool, get_delay_ms: impl Fn(u64) -> u64) -> u64 {
         for index in 0..6000 {
             let byte_count = if is_prefetching { window.get_limit() } else { 0 };
             let _permit = window.acquire_permit(byte_count, false).await;
@@ -167,7 +167,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn settles_at_the_spare_capacity() {
         for capacity in [16, 100, 400] {
-            let window = Window::new();
+            let window = PrefetchWindow::new();
             assert_eq!(run_commits(&window, false, |_| 0).await, 32);
             let limit =
                 run_commits(&window, true, |mebibytes| mebibytes.saturating_sub(capacity) * 110 / capacity).await;
@@ -177,7 +177,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn recovers_from_delay_that_prefetch_does_not_cause() {
-        let window = Window::new();
+        let window = PrefetchWindow::new();
         run_commits(&window, false, |_| 0).await;
         run_commits(&window, true, |_| 50).await;
         let limit = run_commits(&window, true, |_| 50).await;
@@ -187,7 +187,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn applies_to_slow_commits_only_after_a_busy_period() {
         for (was_busy, expected_limit) in [(true, INITIAL_LIMIT), (false, MAX_LIMIT)] {
-            let window = Window::new();
+            let window = PrefetchWindow::new();
             if was_busy {
                 run_commits(&window, false, |_| 0).await;
             }
@@ -201,7 +201,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn admits_demanded_requests_first_and_limits_only_while_guests_flush() {
-        let window = Window::new();
+        let window = PrefetchWindow::new();
         run_commits(&window, false, |_| 0).await;
         let acquire = |is_demanded| Box::pin(window.acquire_permit(16 * MIB, is_demanded));
         let running = futures::join!(acquire(false), acquire(false));

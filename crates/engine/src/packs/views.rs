@@ -25,7 +25,7 @@ const FRAME_BATCH_SIZE: u64 = wakedisk_block::MAX_PAYLOAD_SIZE as u64 + MAX_EDGE
 
 /// Consecutive blocks of one frame.
 #[derive(Clone)]
-struct Run {
+struct FrameSpan {
     location: Location,
     /// The decompressed size of the whole frame.
     frame_size: u64,
@@ -42,7 +42,7 @@ fn copy_available_blocks(
     first_block: u64,
     output: &mut [u8],
     output_start: usize,
-) -> SmallVec<[(Run, Lookup); 1]> {
+) -> SmallVec<[(FrameSpan, Lookup); 1]> {
     let get_output_range = |block: u64, block_count: u32| {
         let start = output_start + (block - first_block).strict_as::<usize>() * BLOCK_SIZE;
         start..start + block_count as usize * BLOCK_SIZE
@@ -57,7 +57,7 @@ fn copy_available_blocks(
             let block_offset = blocks.trailing_zeros();
             let block_count = (blocks >> block_offset).trailing_ones();
             blocks &= u32::MAX << (block_offset + block_count);
-            let run = Run {
+            let run = FrameSpan {
                 location: fragment.location,
                 frame_size: u64::from(fragment.masks.stored.count_ones()) * BLOCK_SIZE as u64,
                 frame_position: fragment.get_frame_position(block_offset),
@@ -93,11 +93,11 @@ pub(crate) fn try_read_view(
 
 /// Copies to `output` the runs whose frames are in `frames`, and returns the others.
 fn copy_frames<'a>(
-    runs_by_frame: &[&'a [Run]],
+    runs_by_frame: &[&'a [FrameSpan]],
     frames: BTreeMap<Location, Bytes>,
     output: &mut [u8],
-) -> Result<Vec<&'a [Run]>> {
-    let (available, remaining): (Vec<&[Run]>, _) =
+) -> Result<Vec<&'a [FrameSpan]>> {
+    let (available, remaining): (Vec<&[FrameSpan]>, _) =
         runs_by_frame.iter().partition(|runs| frames.contains_key(&runs[0].location));
     for run in available.into_iter().flatten() {
         let start = run.frame_position * BLOCK_SIZE;
@@ -134,7 +134,8 @@ impl Fetcher {
             missing_runs.extend(self.read_slow_runs(keys.clone(), slow_runs, &mut output).await);
         }
         missing_runs.sort_by_key(|run| run.location);
-        let runs_by_frame: Vec<&[Run]> = missing_runs.chunk_by(|left, right| left.location == right.location).collect();
+        let runs_by_frame: Vec<&[FrameSpan]> =
+            missing_runs.chunk_by(|left, right| left.location == right.location).collect();
         for batch in split_batches(&runs_by_frame, FRAME_BATCH_SIZE, |runs| runs[0].frame_size) {
             let locations: Vec<Location> = batch.iter().map(|runs| runs[0].location).collect();
             let cached = self.decode_cached_frames(requester.owner, keys, &locations).await;
@@ -154,10 +155,10 @@ impl Fetcher {
     }
 
     /// Reads runs from the cache device, and returns those that it did not have.
-    async fn read_slow_runs(&self, keys: DiskKeys, runs: Vec<Run>, output: &mut [u8]) -> Vec<Run> {
+    async fn read_slow_runs(&self, keys: DiskKeys, runs: Vec<FrameSpan>, output: &mut [u8]) -> Vec<FrameSpan> {
         let job_runs = runs.clone();
         let read_runs = move |cache: &Cache| -> Vec<Option<Vec<u8>>> {
-            let read_run = |run: Run| {
+            let read_run = |run: FrameSpan| {
                 let mut data = vec![0; run.output.len()];
                 cache
                     .read_with(keys.get_local_ciphers(), &get_frame_key(run.location), run.frame_position, &mut data)

@@ -23,7 +23,7 @@ pub(crate) use self::wake::{Admission, WakePrefetch, preload_index};
 use crate::config::EngineConfig;
 use crate::pacing::backlog::{Backlog, BacklogCharge};
 use crate::pacing::wakes::WakeAdmission;
-use crate::pacing::window::Window;
+use crate::pacing::window::PrefetchWindow;
 use crate::packs::PackStore;
 use crate::packs::fetcher::Form;
 use crate::packs::in_flight::{ClaimedRange, Source};
@@ -93,7 +93,7 @@ pub(crate) struct Prefetcher {
     environment: Arc<dyn Environment>,
     supervisor: Arc<Supervisor>,
     store: Arc<Store>,
-    window: Arc<Window>,
+    window: Arc<PrefetchWindow>,
     packs: Arc<PackStore>,
     backlog: Backlog,
     /// One permit for each uncompressed block between its request and the cache.
@@ -114,7 +114,7 @@ impl Prefetcher {
         environment: Arc<dyn Environment>,
         supervisor: Arc<Supervisor>,
         store: Arc<Store>,
-        window: Arc<Window>,
+        window: Arc<PrefetchWindow>,
         backlog: Backlog,
         packs: Arc<PackStore>,
     ) -> Self {

@@ -13,7 +13,7 @@ use super::outline::DiskOutline;
 use super::records::{COPY_SIZE, DiskRecords, RECORD_SIZE, insert_copy};
 use super::repack::LoggedRecord;
 use super::selection::DiskSelection;
-use crate::bucket::{HeaderLimits, RecordCopy, RecordLocation};
+use crate::bucket::{HeaderLimits, RecordLocation, StoredRecord};
 use crate::util::memory::{MemoryBudget, Reservation};
 
 /// The index and the shares each hold every record.
@@ -123,9 +123,9 @@ impl LogIndex {
         groups.into_iter().for_each(|group| merge_ends(self.group_ends.entry(group.number).or_default(), &group.ends));
     }
 
-    pub fn insert_copies(&mut self, copies: Vec<RecordCopy>) {
+    pub fn insert_copies(&mut self, copies: Vec<StoredRecord>) {
         let mut selection = self.selection.lock();
-        for RecordCopy { entry, location } in copies {
+        for StoredRecord { entry, location } in copies {
             if !selection.select_disk(&entry.disk_key) {
                 continue;
             } else if selection.is_outlined(&entry.disk_key) {

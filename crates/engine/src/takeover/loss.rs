@@ -10,10 +10,10 @@ use wakedisk_store::Class;
 
 use super::Recoverer;
 use super::servers::list_available_copies;
-use crate::bucket::{RecordCopy, SlotStore};
+use crate::bucket::{SlotStore, StoredRecord};
 
 /// A bucket is left out once it has answered nothing for this long.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_HEADER_READS: usize = 64;
 
 impl Recoverer {
@@ -28,19 +28,19 @@ impl Recoverer {
 }
 
 async fn search_bucket(slots: &SlotStore, log_id: LogId, head: &Head) -> u64 {
-    let listed = timeout(SILENCE_TIMEOUT, slots.list_slots(Class::Control, log_id, usize::MAX)).await;
+    let listed = timeout(INACTIVITY_TIMEOUT, slots.list_slots(Class::Control, log_id, usize::MAX)).await;
     let read_header = |slot| slots.index_slot(Class::Control, log_id, slot);
     let mut headers =
         stream::iter(listed.unwrap_or_default()).map(read_header).buffer_unordered(CONCURRENT_HEADER_READS);
     let mut newest_generation = 0;
-    while let Ok(Some(header)) = timeout(SILENCE_TIMEOUT, headers.next()).await {
+    while let Ok(Some(header)) = timeout(INACTIVITY_TIMEOUT, headers.next()).await {
         newest_generation =
             newest_generation.max(find_max_generation(header.ok().flatten().unwrap_or_default().copies, head));
     }
     newest_generation
 }
 
-fn find_max_generation(copies: impl IntoIterator<Item = RecordCopy>, head: &Head) -> u64 {
+fn find_max_generation(copies: impl IntoIterator<Item = StoredRecord>, head: &Head) -> u64 {
     let ids = copies.into_iter().map(|copy| copy.entry.id);
     ids.filter(|id| (id.disk_id, id.epoch) == (head.id, head.epoch)).map(|id| id.generation).max().unwrap_or(0)
 }

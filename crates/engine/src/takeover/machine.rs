@@ -211,7 +211,7 @@ impl Machine<'_> {
             cause = self.takeover.wait_for_stall(), if self.goal == Goal::Retry => cause,
             result = self.renew_claim(&mut stored) => return result.map(|()| self.choose_state(stored)),
         };
-        self.give_up_claim(error).await
+        self.release_claim(error).await
     }
 
     /// Returns once `stored` is no longer `Sealing`. A stalled claim is published once, and not renewed.
@@ -231,7 +231,7 @@ impl Machine<'_> {
         Ok(())
     }
 
-    async fn give_up_claim(&self, error: EngineError) -> Result<State> {
+    async fn release_claim(&self, error: EngineError) -> Result<State> {
         let stored = self.recoverer.descriptors.read_descriptor(Class::Control, self.takeover.log_id).await?;
         // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
         if stored.descriptor.state != LogState::Sealing {

@@ -8,7 +8,7 @@ use wakedisk_format::{DiskEpoch, RecordId};
 
 use super::records::{DiskRecords, insert_copy};
 use super::repack::{LoggedRecord, Repacker, split_into_sequences};
-use crate::bucket::{RecordCopy, RecordLocation, SlotId, SourceId};
+use crate::bucket::{RecordLocation, SlotId, SourceId, StoredRecord};
 use crate::error::Result;
 
 /// A window has one record for each of these bytes of the pool size.
@@ -104,7 +104,7 @@ impl DiskOutline {
             let mut results = stream::iter(reads).buffered(CONCURRENT_HEADER_READS);
             while let Some((generations, result)) = results.next().await {
                 let copies = result.map_err(|error| failures.push((generations, error))).unwrap_or_default();
-                for RecordCopy { entry, location } in copies {
+                for StoredRecord { entry, location } in copies {
                     insert_copy(&mut records, entry.id, entry.dependency_count, location, entry.is_copy);
                 }
             }
@@ -127,7 +127,7 @@ impl SlotSpan {
         repacker: Repacker<'_>,
         first: RecordId,
         end: u64,
-    ) -> (Range<u64>, Result<Vec<RecordCopy>>) {
+    ) -> (Range<u64>, Result<Vec<StoredRecord>>) {
         let read = async {
             let mut copies = repacker.sources.get_source(self.location.source)?.list_copies(self.location.slot).await?;
             copies.retain(|copy| (first..RecordId { generation: end, ..first }).contains(&copy.entry.id));

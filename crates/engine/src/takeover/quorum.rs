@@ -23,7 +23,7 @@ use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::publish_ends;
 
 /// A store that has answered nothing for this long is left out, if the others suffice. It exceeds a request's timeout.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -160,7 +160,7 @@ impl<'a> ZonalRecovery<'a> {
             if has_quorum && list_pending_stores().is_subset(&previously_silent) {
                 break;
             }
-            let (mut deadline, mut _stall) = (last_answer + SILENCE_TIMEOUT, None);
+            let (mut deadline, mut _stall) = (last_answer + INACTIVITY_TIMEOUT, None);
             if Instant::now() >= deadline {
                 let silent_members =
                     Vec::from_iter(group.iter_members().filter(|member| answered_at.lock()[*member].is_some()));
@@ -184,7 +184,7 @@ impl<'a> ZonalRecovery<'a> {
                 );
             }
             let Ok(Some((store_index, result))) = timeout_at(deadline, reads.next()).await else { continue };
-            // Silence counts only beside an answer: until now this host may have been cut off from every store.
+            // Inactivity counts only beside an answer: until now this host may have been cut off from every store.
             for (other_index, time) in answered_at.lock().iter_mut().enumerate() {
                 *time = time.filter(|_| other_index != store_index).map(|_| Instant::now());
             }
@@ -217,7 +217,7 @@ impl<'a> ZonalRecovery<'a> {
             let cause = format!("two addresses reach one log store, and {cause}");
             tracing::warn!(log = %log_id, cause, "the takeover waits for unreachable log stores");
             let _stall = self.takeover.report_stall(EngineError::LogUnavailable(cause));
-            sleep(SILENCE_TIMEOUT).await;
+            sleep(INACTIVITY_TIMEOUT).await;
             return Ok(Err(None));
         }
         if complete_count < group.members.len() {

@@ -35,7 +35,7 @@ use crate::util::reread::read_until_confirmed;
 /// The bytes of change sets that a share's result may hold for each record.
 const RESULT_SIZE_PER_RECORD: u64 = 256;
 /// Beyond that, the disks of one share may together use `memory_limit` divided by this.
-const SPARE_RESULT_DIVISOR: u64 = 256;
+const EXTRA_RESULT_DIVISOR: u64 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoggedRecord {
@@ -69,14 +69,14 @@ impl RepackShare {
     /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
     pub async fn repack(&self, repacker: Repacker<'_>) -> Vec<Result<RepackedRecords>> {
         let recoverer = repacker.recoverer;
-        let spare_bytes = &AtomicU64::new(recoverer.config.memory_limit / SPARE_RESULT_DIVISOR);
+        let remaining_bytes = &AtomicU64::new(recoverer.config.memory_limit / EXTRA_RESULT_DIVISOR);
         let batches = repacker.split_into_batches(&self.records);
         let results = batches.into_iter().map(|batch| async move {
             let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
             for encoded in repacker.read_batch(batch).await {
                 disks.entry(encoded.record.id.disk_id).or_default().push(encoded);
             }
-            join_all(disks.into_values().map(|records| repacker.collect_disk(records, spare_bytes))).await
+            join_all(disks.into_values().map(|records| repacker.collect_disk(records, remaining_bytes))).await
         });
         join_all(results).await.into_iter().flatten().collect()
     }
@@ -181,14 +181,19 @@ impl<'a> Repacker<'a> {
         records
     }
 
-    /// Takes what the change sets need beyond [`RESULT_SIZE_PER_RECORD`] from `spare_bytes`, or fails.
-    async fn collect_disk(self, records: Vec<EncodedRecord<'a>>, spare_bytes: &AtomicU64) -> Result<RepackedRecords> {
+    /// Takes what the change sets need beyond [`RESULT_SIZE_PER_RECORD`] from `remaining_bytes`, or fails.
+    async fn collect_disk(
+        self,
+        records: Vec<EncodedRecord<'a>>,
+        remaining_bytes: &AtomicU64,
+    ) -> Result<RepackedRecords> {
         self.uploads.yield_to_urgent_disk(records[0].record.id.disk_id).await;
         let (mut groups, mut repacked) = (self.stream_groups(records), Vec::new());
         while let Some((group, _reservation)) = groups.try_next().await? {
             let size = compute_result_size(&group);
             let excess_bytes = size.saturating_sub(group.len() as u64 * RESULT_SIZE_PER_RECORD);
-            if spare_bytes.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(excess_bytes)).is_err() {
+            if remaining_bytes.fetch_update(Relaxed, Relaxed, |remaining| remaining.checked_sub(excess_bytes)).is_err()
+            {
                 return Err(EngineError::Conflict(format!("change sets of {size} bytes exceed the limit of a share")));
             }
             repacked.extend(group);

@@ -10,14 +10,14 @@ use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::stalled_reads::StalledReads;
-use crate::bucket::{RecordCopy, RecordLocation, SlotId, SlotStore, SourceId};
+use crate::bucket::{RecordLocation, SlotId, SlotStore, SourceId, StoredRecord};
 use crate::error::{EngineError, Result};
 
 /// The main bucket, one log store, or one group of log servers.
 #[async_trait]
 pub(super) trait LogSource: Send + Sync {
     /// Lists the records of a slot that this takeover has indexed before.
-    async fn list_copies(&self, slot: SlotId) -> Result<Vec<RecordCopy>>;
+    async fn list_copies(&self, slot: SlotId) -> Result<Vec<StoredRecord>>;
 
     /// `locations` have one [`ReadUnit`](crate::bucket::ReadUnit). The records are not verified, and one that is missing
     /// may be empty.
@@ -42,7 +42,7 @@ impl BucketSource {
 
 #[async_trait]
 impl LogSource for BucketSource {
-    async fn list_copies(&self, slot: SlotId) -> Result<Vec<RecordCopy>> {
+    async fn list_copies(&self, slot: SlotId) -> Result<Vec<StoredRecord>> {
         let commit = self.monitor_read(self.slots.index_slot(Class::Control, self.log_id, slot)).await?;
         let mut copies = commit.ok_or_else(|| EngineError::from_missing_object(&slot.format_key(self.log_id)))?.copies;
         copies.iter_mut().for_each(|copy| copy.location.source = self.id);

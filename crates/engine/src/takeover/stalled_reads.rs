@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use wakedisk_store::Progress;
+use wakedisk_store::ProgressTracker;
 
 /// Covers one attempt at a takeover.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ impl StalledReads {
 
     /// Runs `read` to its end, and records `store_index` if it makes no progress for the timeout.
     pub async fn monitor_read<T>(&self, store_index: usize, read: impl Future<Output = T>) -> T {
-        let progress = Progress::start();
+        let progress = ProgressTracker::start();
         let mut read = pin!(progress.scope(read));
         tokio::select! {
             biased;

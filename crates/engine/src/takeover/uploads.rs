@@ -145,7 +145,7 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
     let (prefix, health) = (keys::format_packs_prefix(disk_id), recoverer.slots.get_store().health());
     let (mut retry_guard, mut is_first_attempt) = (None, true);
     loop {
-        // Silence drops a group only once, since behind a buffering proxy a slow upload is silent too.
+        // Inactivity drops a group only once, since behind a buffering proxy a slow upload is silent too.
         let is_pack_failure = |failure: &Failure| {
             failure.method == Method::Put
                 && failure.key.starts_with(&prefix)

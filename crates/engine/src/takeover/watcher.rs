@@ -24,7 +24,7 @@ use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::StoredDescriptor;
 use crate::log::Log;
 
-const CHECKS_PER_SILENCE_TIMEOUT: u32 = 4;
+const CHECKS_PER_INACTIVITY_TIMEOUT: u32 = 4;
 /// The list of logs is read again after this many checks, or as soon as an unknown host sends a request.
 const CHECKS_PER_LISTING: u32 = 8;
 /// While the hosts answer, their descriptors and the list of logs are read only after this many checks.
@@ -137,7 +137,7 @@ pub(crate) async fn run_watcher(recoverer: Arc<Recoverer>) {
 }
 
 fn get_check_interval(recoverer: &Recoverer) -> Duration {
-    recoverer.config.get_silence_timeout() / CHECKS_PER_SILENCE_TIMEOUT
+    recoverer.config.get_inactivity_timeout() / CHECKS_PER_INACTIVITY_TIMEOUT
 }
 
 /// Returns once the list of logs may differ from `listed_ids`, which is sorted.
@@ -148,7 +148,7 @@ async fn wait_for_change(recoverer: &Recoverer, own_log: &Log, watched: &Watches
             hosts.has_new_sender.notified().await;
         }
     };
-    let wait_for_silence = async {
+    let wait_for_inactivity = async {
         loop {
             sleep(get_check_interval(recoverer) * CHECKS_PER_LISTING).await;
             // Without an answering neighbor, nothing shows that a new host's probe would arrive.
@@ -158,7 +158,7 @@ async fn wait_for_change(recoverer: &Recoverer, own_log: &Log, watched: &Watches
             }
         }
     };
-    select(pin!(wait_for_unlisted_sender), pin!(wait_for_silence)).await;
+    select(pin!(wait_for_unlisted_sender), pin!(wait_for_inactivity)).await;
 }
 
 /// Checks the log periodically until the guard is dropped.
@@ -229,7 +229,7 @@ fn check_log(recoverer: &Arc<Recoverer>, stored: &StoredDescriptor, liveness: Li
     let timeout = match stored.descriptor.state {
         LogState::Active => match liveness {
             Liveness::Answering => return,
-            Liveness::Silent => config.get_silence_timeout(),
+            Liveness::Silent => config.get_inactivity_timeout(),
             Liveness::Unknown => config.failure_timeout,
         },
         LogState::Sealing => config.failure_timeout,
@@ -268,7 +268,7 @@ fn start_probe(
     }
     let liveness = match log.last_answer.lock().as_mut().filter(|last| last.own_log_id == answer.own_log_id) {
         None => Liveness::Unknown,
-        Some(last) if last.later_probe_count >= CHECKS_PER_SILENCE_TIMEOUT => Liveness::Silent,
+        Some(last) if last.later_probe_count >= CHECKS_PER_INACTIVITY_TIMEOUT => Liveness::Silent,
         Some(last) => {
             last.later_probe_count += 1;
             Liveness::Answering

@@ -12,9 +12,9 @@ use crate::fixture::{Cluster, DISK_SIZE, Image, generate_block, parse_name, slee
 #[tokio::test(start_paused = true)]
 async fn fences_an_idle_holder_after_everything_was_collected() {
     let cluster = Cluster::default();
-    let (zombie, host) = (cluster.start_host().await, cluster.start_collecting_host().await);
-    let stale_disk = zombie.create_awake_disk("disk").await;
-    zombie.process.pause();
+    let (stale_holder, host) = (cluster.start_host().await, cluster.start_collecting_host().await);
+    let stale_disk = stale_holder.create_awake_disk("disk").await;
+    stale_holder.process.pause();
     host.engine.wake_disk(stale_disk.name(), WakeMode::Force).await.unwrap();
     host.sleep_disk("disk").await;
     host.delete_disk("disk").await;
@@ -22,7 +22,7 @@ async fn fences_an_idle_holder_after_everything_was_collected() {
     sleep_seconds(600).await;
 
     stale_disk.write(0, generate_block(1)).await.unwrap();
-    zombie.process.resume();
+    stale_holder.process.resume();
     assert!(matches!(stale_disk.flush().await, Err(BlockError::Closed(_))));
     cluster.assert_content("disk", &image).await;
 }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::sync::Mutex;
-use wakedisk_export::{Descriptor, SocketFile, receive_message, send_message};
+use wakedisk_export::{SharedFd, SocketFile, receive_message, send_message};
 
 use super::{OpenedFile, Reply, Request};
 use crate::server::Session;
@@ -44,7 +44,7 @@ impl MountClient {
     pub async fn open_session(&self, name: &str) -> anyhow::Result<Session> {
         let request = Request::Open { name: name.to_owned(), timeout_seconds: self.server_timeout.as_secs() };
         let (OpenedFile { path, file }, stream) = self.send_request(request).await?;
-        Ok(Session { path, file, lease: Descriptor::new(stream.into_std()?) })
+        Ok(Session { path, file, lease: SharedFd::new(stream.into_std()?) })
     }
 
     /// Makes the current service hold `session`. Returns that with its new lease, or `None` if its file has been removed.
@@ -53,7 +53,7 @@ impl MountClient {
         let request =
             Request::Hold { name, file: session.file.clone(), timeout_seconds: self.server_timeout.as_secs() };
         let (is_held, stream): (bool, _) = self.send_request(request).await?;
-        let lease = Descriptor::new(stream.into_std()?);
+        let lease = SharedFd::new(stream.into_std()?);
         Ok(is_held.then(|| Session { lease, ..session.clone() }))
     }
 

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::CapabilitySet;
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 use crate::protocol::{FILE_MODE, MAX_TRANSFER_SIZE};
 
@@ -30,7 +30,7 @@ pub fn check_support() -> anyhow::Result<()> {
 }
 
 /// Mounts a new file at `path`, which must not exist, and returns its connection.
-pub fn mount_file(path: &Path) -> anyhow::Result<Descriptor> {
+pub fn mount_file(path: &Path) -> anyhow::Result<SharedFd> {
     let (connection, directory) = (open_connection()?, path.parent().context("the path has no directory")?);
     DirBuilder::new().recursive(true).mode(0o711).create(directory)?;
     fs::set_permissions(directory, Permissions::from_mode(0o711))?;
@@ -45,7 +45,7 @@ pub fn mount_file(path: &Path) -> anyhow::Result<Descriptor> {
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC | MountFlags::NOATIME;
     let result = rustix::mount::mount("wakedisk", path, "fuse.wakedisk", flags, &*CString::new(options)?);
     result.inspect_err(|_| drop(fs::remove_file(path)))?;
-    Ok(Descriptor::new(connection))
+    Ok(SharedFd::new(connection))
 }
 
 pub fn get_file_type(path: &Path) -> Option<FileType> {

@@ -10,7 +10,7 @@ mod service;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 
 pub use self::client::MountClient;
 pub use self::service::MountService;
@@ -44,7 +44,7 @@ type Reply<T> = Result<T, String>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HeldFile {
-    pub connection: Descriptor,
+    pub connection: SharedFd,
     pub state: StateFile,
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use wakedisk_api::Limits;
-use wakedisk_export::Descriptor;
+use wakedisk_export::SharedFd;
 use wakedisk_store::AccessKey;
 
 use crate::sockets::{DetachedSocket, SocketOptions};
@@ -39,9 +39,9 @@ pub type Reply<T> = Result<T, String>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Resources {
-    pub directory_lock: Descriptor,
-    pub control_listener: Descriptor,
-    pub api_listener: Descriptor,
+    pub directory_lock: SharedFd,
+    pub control_listener: SharedFd,
+    pub api_listener: SharedFd,
     /// The `--listen` value of `api_listener`.
     pub api_address: String,
     /// The log id and nonce with which the cache was saved.
@@ -88,5 +88,5 @@ pub struct MovedDisk {
     pub io_totals: Option<wakedisk_api::IoTotals>,
     pub socket: DetachedSocket,
     /// A memory file with what the predecessor would have cached for the disk since `Resources`.
-    pub cache_entries: Option<Descriptor>,
+    pub cache_entries: Option<SharedFd>,
 }

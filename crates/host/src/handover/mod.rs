@@ -2,7 +2,7 @@
 //!
 //! Both processes run at once, each with a log of its own, and talk on the control socket in `--socket-dir`:
 //!
-//! | Successor | Predecessor |
+//! | SuccessorProcess | Predecessor |
 //! |---|---|
 //! | `Replace` | Checkpoints every disk, stops writing to the cache, and sends `Resources` |
 //! | Starts its engine, and sends `Ready` | Stops accepting API connections, and sends `AcceptConnections` |

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout};
 use wakedisk_api::{ErrorKind, Protocol};
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
-use wakedisk_export::{Descriptor, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
+use wakedisk_export::{SharedFd, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
 use wakedisk_store::S3Backend;
 
 use super::command::UpgradeReport;
@@ -53,7 +53,7 @@ const RESTORE_INTERVAL: Duration = Duration::from_secs(1);
 /// What a daemon passes to its successor besides the disks.
 pub struct SharedResources {
     pub sockets: Arc<UnixSockets>,
-    pub api_listener: Descriptor,
+    pub api_listener: SharedFd,
     pub api_address: String,
     pub cache: Arc<Cache>,
     pub cache_storage: Arc<FileStorage>,
@@ -72,7 +72,7 @@ pub struct ControlSocket {
 }
 
 /// A process that is ready to receive the disks.
-pub struct Successor {
+pub struct SuccessorProcess {
     stream: UnixStream,
     target: HandoverTarget,
     ready: Ready,
@@ -92,7 +92,7 @@ impl ControlSocket {
     /// Continues `inherited_listener` if it is given.
     pub fn open(
         socket_directory: &Path,
-        inherited_listener: Option<Descriptor>,
+        inherited_listener: Option<SharedFd>,
         exports: Arc<Exports>,
         resources: SharedResources,
     ) -> anyhow::Result<Self> {
@@ -109,7 +109,7 @@ impl ControlSocket {
     }
 
     /// Nothing that happens before this returns affects a guest.
-    pub async fn wait_for_successor(&mut self) -> Successor {
+    pub async fn wait_for_successor(&mut self) -> SuccessorProcess {
         loop {
             let result = match self.accept_request().await {
                 (stream, Request::Upgrade { binary }) => self.start_successor(stream, &binary).await,
@@ -143,7 +143,7 @@ impl ControlSocket {
         }
     }
 
-    async fn start_successor(&mut self, mut client: UnixStream, binary: &Path) -> anyhow::Result<Successor> {
+    async fn start_successor(&mut self, mut client: UnixStream, binary: &Path) -> anyhow::Result<SuccessorProcess> {
         let flag = OsString::from(format!("--{REPLACE_FLAG}"));
         let args = std::env::args_os().skip(1).filter(|arg| *arg != flag).chain([flag.clone()]).collect::<Vec<_>>();
         let start = async {
@@ -176,12 +176,14 @@ impl ControlSocket {
             Ok((result?, child))
         };
         match start.await {
-            Ok((successor, child)) => Ok(Successor { upgrade: Some((client, ManuallyDrop::new(child))), ..successor }),
+            Ok((successor, child)) => {
+                Ok(SuccessorProcess { upgrade: Some((client, ManuallyDrop::new(child))), ..successor })
+            }
             Err(error) => Err(refuse_request(&mut client, error).await),
         }
     }
 
-    async fn prepare_successor(&self, mut stream: UnixStream, request: Request) -> anyhow::Result<Successor> {
+    async fn prepare_successor(&self, mut stream: UnixStream, request: Request) -> anyhow::Result<SuccessorProcess> {
         let protocol_version = match self.check_request(&stream, request) {
             Ok(version) => version,
             Err(error) => return Err(refuse_request(&mut stream, error).await),
@@ -201,7 +203,7 @@ impl ControlSocket {
         let ready = receive_message(&mut stream).await;
         let ready: Ready = ready.context("the new process failed to start; its log says why")?;
         let target = self.exports.engine.resolve_handover_target(LogId::from(ready.log_id)).await;
-        Ok(Successor {
+        Ok(SuccessorProcess {
             stream,
             target: target.context("cannot find the new process in the store")?,
             ready,
@@ -266,7 +268,7 @@ impl ControlSocket {
         timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
         Ok(Resources {
             directory_lock: sockets.run_job(|directory| directory.share_lock()).await?,
-            control_listener: Descriptor::new(self.listener.as_fd().try_clone_to_owned()?),
+            control_listener: SharedFd::new(self.listener.as_fd().try_clone_to_owned()?),
             api_listener: api_listener.clone(),
             api_address: api_address.clone(),
             cache_version: (version.log_id, version.nonce),
@@ -282,15 +284,15 @@ impl ControlSocket {
     }
 
     /// Lets `successor` answer probes while this process finishes its API requests. [`Self::hand_over`] detects its death.
-    pub async fn pass_api_listener(&self, successor: &mut Successor) {
+    pub async fn pass_api_listener(&self, successor: &mut SuccessorProcess) {
         let message = Transfer::AcceptConnections { is_draining: self.exports.engine.is_draining() };
         drop(send_message(&mut successor.stream, &message).await);
     }
 
     /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
     /// process must continue with the disks that it still has. Calls `start_server` if it dies while disks still move.
-    pub async fn hand_over(&mut self, successor: Successor, start_server: &mut (dyn FnMut() + Send)) -> bool {
-        let Successor { stream, target, ready, protocol_version, upgrade } = successor;
+    pub async fn hand_over(&mut self, successor: SuccessorProcess, start_server: &mut (dyn FnMut() + Send)) -> bool {
+        let SuccessorProcess { stream, target, ready, protocol_version, upgrade } = successor;
         let is_draining = self.exports.engine.is_draining();
         // Refuses the wakes of API requests that outlast the server.
         self.exports.set_draining(true);
@@ -401,8 +403,8 @@ async fn refuse_request(stream: &mut UnixStream, error: anyhow::Error) -> anyhow
     error
 }
 
-fn create_memory_file(content: &[u8]) -> std::io::Result<Descriptor> {
-    let file = Descriptor::new(rustix::fs::memfd_create("cache entries", rustix::fs::MemfdFlags::CLOEXEC)?);
+fn create_memory_file(content: &[u8]) -> std::io::Result<SharedFd> {
+    let file = SharedFd::new(rustix::fs::memfd_create("cache entries", rustix::fs::MemfdFlags::CLOEXEC)?);
     file.0.write_all_at(content, 0).map(|()| file)
 }
 

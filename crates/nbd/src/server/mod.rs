@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wakedisk_block::BlockDevice;
-use wakedisk_export::{Connection, Descriptor, DetachedServer, Listener, SessionState, Shutdown, TransmissionLock};
+use wakedisk_export::{Connection, DetachedServer, Listener, SessionState, SharedFd, Shutdown, TransmissionLock};
 
 use self::handshake::HandshakeState;
 use self::transmission::Transmission;
@@ -28,7 +28,7 @@ pub struct Server {
 /// A connection with no request in flight.
 #[derive(Serialize, Deserialize)]
 pub struct Session {
-    socket: Descriptor,
+    socket: SharedFd,
     transmission: Transmission,
     /// Replaces `transmission` before that phase.
     handshake: Option<HandshakeState>,
@@ -106,7 +106,7 @@ async fn serve_connection(
     enlarge_send_buffer(&stream)?;
     let socket = Arc::new(Socket::new(stream)?);
     let detach = |transmission, handshake| {
-        Ok(Some(Session { socket: Descriptor::new(socket.as_fd().try_clone_to_owned()?), transmission, handshake }))
+        Ok(Some(Session { socket: SharedFd::new(socket.as_fd().try_clone_to_owned()?), transmission, handshake }))
     };
     let negotiation = match handshake {
         None => export.transmission_lock.acquire(&socket).await.map(|guard| (transmission, guard)),

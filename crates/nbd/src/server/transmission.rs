@@ -119,7 +119,7 @@ struct Connection<'a> {
 }
 
 /// The outcome of one attempt to take a request from the socket.
-enum Progress {
+enum ReceiveOutcome {
     Advanced,
     /// The next request must wait until a request completes or the client reads replies.
     Throttled,
@@ -130,14 +130,14 @@ impl Connection<'_> {
     fn poll_serve(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         for _ in 0..MAX_REQUESTS_PER_POLL {
             let is_throttled = match self.poll_request(context)? {
-                Poll::Ready(Progress::Advanced) => {
+                Poll::Ready(ReceiveOutcome::Advanced) => {
                     if self.output.len() >= BUFFER_SIZE / 2 {
                         self.send_output(context)?;
                     }
                     continue;
                 }
-                Poll::Ready(Progress::Disconnected) => return Poll::Ready(Ok(())),
-                Poll::Ready(Progress::Throttled) => true,
+                Poll::Ready(ReceiveOutcome::Disconnected) => return Poll::Ready(Ok(())),
+                Poll::Ready(ReceiveOutcome::Throttled) => true,
                 Poll::Pending => false,
             };
             let has_released = self.send_replies(context)?;
@@ -201,7 +201,7 @@ impl Connection<'_> {
         self.request_bytes + partial_bytes + self.output.len()
     }
 
-    fn poll_request(&mut self, context: &mut Context) -> Poll<io::Result<Progress>> {
+    fn poll_request(&mut self, context: &mut Context) -> Poll<io::Result<ReceiveOutcome>> {
         if let Some((request, payload)) = &mut self.partial_write {
             ready!(self.input.poll_payload(context, self.socket, payload, request.length as usize))?;
             let (request, payload) = (*request, std::mem::take(payload));
@@ -209,7 +209,7 @@ impl Connection<'_> {
             if self.check_request(&request) {
                 self.start_request(request, payload.into());
             }
-            return Poll::Ready(Ok(Progress::Advanced));
+            return Poll::Ready(Ok(ReceiveOutcome::Advanced));
         }
 
         let request = loop {
@@ -221,7 +221,7 @@ impl Connection<'_> {
             }
         };
         if request.command == CMD_DISC {
-            return Poll::Ready(Ok(Progress::Disconnected));
+            return Poll::Ready(Ok(ReceiveOutcome::Disconnected));
         }
         let payload_length = get_payload_length(&request);
         if payload_length > MAX_PAYLOAD_SIZE {
@@ -230,14 +230,14 @@ impl Connection<'_> {
         }
         let request_bytes = get_request_bytes(&request).min(MAX_PAYLOAD_SIZE);
         if self.in_flight.len() >= MAX_IN_FLIGHT_COUNT || !self.budget.try_admit(self.get_used_bytes(), request_bytes) {
-            return Poll::Ready(Ok(Progress::Throttled));
+            return Poll::Ready(Ok(ReceiveOutcome::Throttled));
         }
 
         let frame_length = Request::SIZE + payload_length;
         if frame_length > BUFFER_SIZE {
             self.input.consume(Request::SIZE);
             self.partial_write = Some((request, Vec::new()));
-            return Poll::Ready(Ok(Progress::Advanced));
+            return Poll::Ready(Ok(ReceiveOutcome::Advanced));
         }
         while self.input.unread().len() < frame_length {
             ready!(self.input.poll_fill(context, self.socket))?;
@@ -249,7 +249,7 @@ impl Connection<'_> {
             }
         }
         self.input.consume(frame_length);
-        Poll::Ready(Ok(Progress::Advanced))
+        Poll::Ready(Ok(ReceiveOutcome::Advanced))
     }
 
     /// Returns whether `request` is valid, and answers it if it is not.

@@ -66,7 +66,7 @@ async fn list_report_changes(store: &Store, byte_count: usize) -> Vec<u128> {
 async fn transfer_for(seconds: u64) {
     for step in 1..=seconds * 10 {
         sleep(Duration::from_millis(100)).await;
-        Progress::get_current().unwrap().record_transfer(step << 15);
+        ProgressTracker::get_current().unwrap().record_transfer(step << 15);
     }
 }
 
@@ -96,7 +96,7 @@ async fn reports_a_throttled_hedged_read_8_seconds_after_the_first_error_of_a_co
 }
 
 #[tokio::test(start_paused = true)]
-async fn reports_silence_after_8_seconds_whatever_the_timeout() {
+async fn reports_inactivity_after_8_seconds_whatever_the_timeout() {
     for byte_count in [1, 3 << 20, 4 << 20, PACK_SIZE] {
         let store = create_store(|_| std::future::pending());
         let changes = list_report_changes(&store, byte_count).await;
@@ -120,7 +120,7 @@ async fn reports_no_slow_upload_that_makes_progress_after_one_error() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn report_of_silence_ends_with_progress() {
+async fn report_of_inactivity_ends_with_progress() {
     let store = create_store(async |_| {
         sleep(Duration::from_secs(10)).await;
         transfer_for(20).await;
@@ -130,35 +130,35 @@ async fn report_of_silence_ends_with_progress() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reports_no_silence_that_recent_successes_have_shown_to_be_usual() {
+async fn reports_no_inactivity_that_recent_successes_have_shown_to_be_usual() {
     let store = create_store(async |_| {
         sleep(Duration::from_secs(9)).await;
         Ok(())
     });
     assert_eq!(list_report_changes(&store, PACK_SIZE).await, [80]);
     assert_eq!(list_report_changes(&store, PACK_SIZE).await, [0; 0]);
-    sleep(SILENCE_RETENTION).await;
+    sleep(INACTIVITY_RETENTION).await;
     assert_eq!(list_report_changes(&store, PACK_SIZE).await, [80]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn shorter_silence_still_counts_after_the_longest_has_expired() {
+async fn shorter_inactivity_still_counts_after_the_longest_has_expired() {
     let store = create_store(async |put_count| {
         sleep(Duration::from_secs(if put_count == 0 { 12 } else { 10 })).await;
         Ok(())
     });
     assert_eq!(list_report_changes(&store, PACK_SIZE).await, [80]);
     for put_index in 1..=3 {
-        sleep(SILENCE_RETENTION / 2).await;
+        sleep(INACTIVITY_RETENTION / 2).await;
         assert_eq!(list_report_changes(&store, PACK_SIZE).await, [0; 0], "put_index={put_index}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn success_raises_the_silence_limit_of_requests_in_flight() {
-    // The success after 6 s of silence raises the limit from 8 s to 12 s, before or after the first report.
+async fn success_raises_the_inactivity_limit_of_requests_in_flight() {
+    // The success after 6 s of inactivity raises the limit from 8 s to 12 s, before or after the first report.
     for (success_seconds, expected_changes) in [(7, vec![12]), (10, vec![8, 10, 12])] {
-        let (health, progress, mut changes) = (Health::default(), Progress::start(), Vec::new());
+        let (health, progress, mut changes) = (Health::default(), ProgressTracker::start(), Vec::new());
         let start_operation = || health.start_operation(Class::Stream.into(), Method::Put, "key");
         let operation = start_operation();
         let poll_health = async {

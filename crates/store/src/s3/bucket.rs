@@ -21,7 +21,7 @@ use super::responses::{
 };
 use super::signing::BucketClient;
 use crate::backend::UNCONFIRMED_WRITE_DEFECT;
-use crate::{ETag, Object, Progress, StoreError};
+use crate::{ETag, Object, ProgressTracker, StoreError};
 
 /// What Signature Version 4 encodes in a query, and in a path.
 const QUERY_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -167,7 +167,7 @@ impl Bucket {
             let parse = tokio::task::spawn_blocking(move || (verify_listing(&response, &query, proofs), permit).0);
             parse.await.map_err(|error| StoreError::Unavailable(format!("cannot parse a listing: {error}")))??
         };
-        if let (Some(progress), Some(_)) = (Progress::get_current(), &listing.token) {
+        if let (Some(progress), Some(_)) = (ProgressTracker::get_current(), &listing.token) {
             progress.record_page();
         }
         Ok(listing)

@@ -1,7 +1,7 @@
 //! HTTP/1.1 on sockets that this crate owns, so that it sees each request's progress. Redirects are never followed.
 //!
 //! A connection has no task of its own: the request that uses it polls it. Cancelling a request therefore closes its
-//! socket, and the socket sees the request's task-local [`Priority`](crate::Priority) and [`Progress`](crate::Progress).
+//! socket, and the socket sees the request's task-local [`Priority`](crate::Priority) and [`ProgressTracker`](crate::ProgressTracker).
 
 mod connection;
 mod dialer;

@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::uplink::GatedUpload;
-use crate::{Priority, Progress};
+use crate::{Priority, ProgressTracker};
 
 /// The kernel accepts no write while this many bytes are unsent, so a write that succeeds shows progress on the wire.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -46,7 +46,7 @@ impl SocketState {
 
     fn record_transfer(&mut self, byte_count: usize) {
         self.transferred_bytes += byte_count as u64;
-        if let Some(progress) = Progress::get_current() {
+        if let Some(progress) = ProgressTracker::get_current() {
             progress.record_transfer(self.transferred_bytes);
         }
     }

@@ -9,7 +9,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 
 use super::*;
-use crate::{Priority, Progress};
+use crate::{Priority, ProgressTracker};
 
 const CHUNK_SIZE: usize = 256 << 10;
 const EMPTY_RESPONSE: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
@@ -123,7 +123,7 @@ async fn early_response_or_cancellation_closes_the_connection() {
 #[tokio::test]
 async fn reports_progress_of_uploads_and_downloads_while_they_last() {
     const CHUNK_COUNT: usize = 16;
-    let progress = Progress::start();
+    let progress = ProgressTracker::start();
     let server_progress = progress.clone();
     let (address, _) = start_server(move |mut stream| {
         let progress = server_progress.clone();

@@ -77,7 +77,7 @@ struct Flow {
     /// The bytes that they had in flight, and those that they would have had on an idle link.
     actual_bytes: f64,
     needed_bytes: f64,
-    /// As of the latest sample. Silence does not show that a queue has gone.
+    /// As of the latest sample. Inactivity does not show that a queue has gone.
     is_queued: bool,
 }
 

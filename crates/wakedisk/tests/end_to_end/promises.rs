@@ -93,17 +93,17 @@ async fn assert_cannot_flush(guest: &Guest) {
 /// Promise 3.
 async fn previous_holder_cannot_flush_after_a_pause(store_kind: StoreKind) {
     let fixture = Fixture::start(store_kind, 3).await;
-    let zombies = fixture.create_guests(3, 0).await;
-    join_all(zombies.iter().map(|guest| write_and_flush(guest, 0, 8))).await;
-    write_blocks(&zombies[0], 2, 4).await;
+    let stale_holders = fixture.create_guests(3, 0).await;
+    join_all(stale_holders.iter().map(|guest| write_and_flush(guest, 0, 8))).await;
+    write_blocks(&stale_holders[0], 2, 4).await;
     fixture.get_host(0).pause().unwrap();
-    let guests = fixture.take_over(&zombies, 1).await;
+    let guests = fixture.take_over(&stale_holders, 1).await;
     write_and_flush(&guests[0], 1, 2).await;
 
     fixture.get_host(0).resume().unwrap();
-    let flush_with_data = await_with_timeout("a flush of earlier writes", zombies[0].session.flush());
-    let empty_flush = await_with_timeout("an empty flush", zombies[1].session.flush());
-    let (with_data, empty, ()) = tokio::join!(flush_with_data, empty_flush, assert_cannot_flush(&zombies[2]));
+    let flush_with_data = await_with_timeout("a flush of earlier writes", stale_holders[0].session.flush());
+    let empty_flush = await_with_timeout("an empty flush", stale_holders[1].session.flush());
+    let (with_data, empty, ()) = tokio::join!(flush_with_data, empty_flush, assert_cannot_flush(&stale_holders[2]));
     assert!(with_data.is_err() && empty.is_err(), "with_data={with_data:?} empty={empty:?}");
 
     write_and_flush(&guests[2], 5, 1).await;

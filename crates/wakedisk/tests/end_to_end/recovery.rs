@@ -65,14 +65,14 @@ async fn peers_recover_a_killed_host(store_kind: StoreKind) {
 async fn forcing_one_disk_off_a_paused_host_only_stalls_the_others(store_kind: StoreKind) {
     let fixture = Fixture::start(store_kind, 2).await;
     let guests = fixture.create_guests(5, 0).await;
-    let (zombies, other_guests) = guests.split_at(1);
-    write_and_flush(&zombies[0], 0, 4).await;
+    let (stale_holders, other_guests) = guests.split_at(1);
+    write_and_flush(&stale_holders[0], 0, 4).await;
     let load = start_load(other_guests).await;
     fixture.get_host(0).pause().unwrap();
-    fixture.take_over(zombies, 1).await;
+    fixture.take_over(stale_holders, 1).await;
     fixture.get_host(0).resume().unwrap();
 
-    assert!(await_with_timeout("the previous holder's flush", zombies[0].session.flush()).await.is_err());
+    assert!(await_with_timeout("the previous holder's flush", stale_holders[0].session.flush()).await.is_err());
     wait_for_flushes(&load, 10).await;
     collect_samples(other_guests, await_with_timeout("the end of the load", load.stop()).await).unwrap();
     for guest in other_guests {

@@ -116,16 +116,16 @@ async fn partitioned_host_loses_its_disk_without_a_false_acknowledgement() {
     for kind in [FaultKind::DropRequest, FaultKind::DropResponse] {
         let fixture = Fixture::start(StoreKind::DevStore, 3).await;
         let control = fixture.get_store_control();
-        let zombies = fixture.create_guests(1, 0).await;
-        let load = Load::start(&LoadArgs { working_set: 1 << 20, ..LoadArgs::default() }, &zombies).unwrap();
+        let stale_holders = fixture.create_guests(1, 0).await;
+        let load = Load::start(&LoadArgs { working_set: 1 << 20, ..LoadArgs::default() }, &stale_holders).unwrap();
         wait_for_flushes(&load, 10).await;
         control.add_fault(&Fault::new(kind).with_client(fixture.get_host(0).access_key_id())).await.unwrap();
-        let guests = fixture.take_over(&zombies, 1).await;
+        let guests = fixture.take_over(&stale_holders, 1).await;
         write_and_flush(&guests[0], 0, 64).await;
 
         control.clear_faults().await.unwrap();
         await_with_timeout("the end of the load", load.stop()).await;
-        assert!(await_with_timeout("the previous holder's flush", zombies[0].session.flush()).await.is_err());
+        assert!(await_with_timeout("the previous holder's flush", stale_holders[0].session.flush()).await.is_err());
         fixture.destroy_host(&guests);
         fixture.take_over(&guests, 2).await;
     }

@@ -60,7 +60,7 @@ enum HostFault {
     GracefulRestart,
     PeerPartition,
     /// A partition from both the peers and the store. Nobody can ask the host to sleep a disk, so its guests become
-    /// zombies.
+    /// stale holders.
     Isolation(LinkState),
     CacheCorruption,
     CacheDeletion,

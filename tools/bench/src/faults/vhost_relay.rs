@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wakedisk_api::Attachment;
 use wakedisk_block::BlockError;
-use wakedisk_export::{Descriptor, format_socket_uri, receive_with_descriptors};
+use wakedisk_export::{SharedFd, format_socket_uri, receive_with_descriptors};
 
 use super::guests::{RESUME_TIMEOUT, WAKE_RETRY_INTERVAL};
 use super::machine::SupervisedHost;
@@ -41,7 +41,7 @@ struct Message {
     request: u32,
     flags: u32,
     payload: Vec<u8>,
-    descriptors: Vec<Descriptor>,
+    descriptors: Vec<SharedFd>,
 }
 
 impl Message {

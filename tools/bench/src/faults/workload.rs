@@ -196,7 +196,7 @@ impl Connection {
         }
     }
 
-    /// Only the host's lease keeps the empty flushes of a zombie from succeeding.
+    /// Only the host's lease keeps the empty flushes of a stale holder from succeeding.
     async fn run_idle_step(&self) -> Result<(), BlockError> {
         sleep(IDLE_FLUSH_INTERVAL).await;
         self.send_request(Request::EmptyFlush).await

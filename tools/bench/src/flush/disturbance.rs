@@ -99,9 +99,9 @@ impl DisturbanceArgs {
         }
         let mut fault_id = None;
         let throttling = self.slow_down_fraction.map(|share| Fault::new(FaultKind::SlowDown).with_probability(share));
-        let silence =
+        let inactivity =
             self.silent_partition.map(|index| Fault { partition: Some(index), ..Fault::new(FaultKind::DropRequest) });
-        if let Some(fault) = throttling.or(silence) {
+        if let Some(fault) = throttling.or(inactivity) {
             let fault = fault.with_bucket(DEFAULT_BUCKET);
             fault_id = Some(setup.get_store_control()?.add_fault(&fault).await?);
         }

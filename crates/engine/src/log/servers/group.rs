@@ -33,7 +33,7 @@ struct UnansweredCounts {
     before_last_tick: u64,
 }
 
-pub(super) struct Member {
+pub(super) struct GroupMember {
     pub server_index: usize,
     pub published: ServerMember,
     /// It gets no further request. That is final, since it may lack batches.
@@ -47,7 +47,7 @@ pub(super) struct Member {
     silent_tick_count: u32,
 }
 
-impl Member {
+impl GroupMember {
     pub fn new(server_index: usize, published: ServerMember) -> Self {
         Self {
             server_index,
@@ -96,7 +96,7 @@ struct SentBatch {
 
 pub(super) struct Group {
     pub number: u32,
-    pub members: Vec<Member>,
+    pub members: Vec<GroupMember>,
     floor: u64,
     /// Every batch from `floor` up to this one is durable.
     end: u64,
@@ -106,7 +106,7 @@ pub(super) struct Group {
 }
 
 impl Group {
-    pub fn new(number: u32, members: Vec<Member>) -> Self {
+    pub fn new(number: u32, members: Vec<GroupMember>) -> Self {
         Self {
             number,
             members,
@@ -117,7 +117,7 @@ impl Group {
         }
     }
 
-    pub fn iter_working_members(&self) -> impl Iterator<Item = &Member> {
+    pub fn iter_working_members(&self) -> impl Iterator<Item = &GroupMember> {
         self.members.iter().filter(|member| !member.has_failed)
     }
 

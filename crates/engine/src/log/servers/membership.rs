@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 use wakedisk_format::{BatchId, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, encode_batch_index};
 use wakedisk_log_protocol::{Batch, LogServerResult, Request, Response};
 
-use super::group::{FIRST_BATCH_NUMBER, Group, Member};
+use super::group::{FIRST_BATCH_NUMBER, Group, GroupMember};
 use super::sender::ServerLog;
 use super::state::UnusedStream;
 use crate::log::Log;
@@ -66,12 +66,12 @@ impl ServerLog {
                 .map_err(|_| format!("it has not opened a stream within {OPEN_TIMEOUT:?}"))?
                 .map_err(|error| error.to_string())
         };
-        let mut members = Vec::<Member>::new();
+        let mut members = Vec::<GroupMember>::new();
         for (result, server_index) in
             join_all(server_indices.iter().map(open_stream)).await.into_iter().zip(server_indices)
         {
             match result.and_then(|member| check_distinct(&members, member)) {
-                Ok(member) => members.push(Member::new(*server_index, member)),
+                Ok(member) => members.push(GroupMember::new(*server_index, member)),
                 Err(cause) => self.pool.record_failure(*server_index, cause),
             }
         }
@@ -130,7 +130,7 @@ impl ServerLog {
 }
 
 /// Rule `CountDistinctServers`. A URL may reach another server now than it did for its status.
-fn check_distinct(members: &[Member], new: ServerMember) -> Result<ServerMember, String> {
+fn check_distinct(members: &[GroupMember], new: ServerMember) -> Result<ServerMember, String> {
     let mut others = members.iter().map(|member| &member.published);
     match others.find(|other| other.zone == new.zone || other.incarnation == new.incarnation) {
         Some(other) => Err(format!("it reaches the same server or zone ({}) as {}", new.zone, other.url)),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use wakedisk_format::{CommitEntry, CommitHeader, LOG_STORE_COUNT, encode_object};
-use wakedisk_store::{Class, Progress, SaturatingDuration, UploadPermit, WriteOutcome, run_until_stalled};
+use wakedisk_store::{Class, ProgressTracker, SaturatingDuration, UploadPermit, WriteOutcome, run_until_stalled};
 
 use super::membership::{FAILURE_TIMEOUT, exclude_store};
 use super::state::{SharedGroup, ZonalLog};
@@ -27,7 +27,7 @@ pub(in crate::log) struct QuorumWrite {
     range_index: usize,
     slot: SlotId,
     /// Shared by all writes.
-    progress: Progress,
+    progress: ProgressTracker,
     permits: Vec<UploadPermit>,
     /// Whether each write has succeeded.
     outcomes: mpsc::UnboundedReceiver<bool>,
@@ -49,7 +49,7 @@ impl QuorumWrite {
         let group_number = group.lock().number;
         let mut group_ends = zonal.state.lock().list_group_ends();
         group_ends.retain(|other| other.number != group_number);
-        let (progress, (sender, outcomes)) = (Progress::start(), mpsc::unbounded_channel());
+        let (progress, (sender, outcomes)) = (ProgressTracker::start(), mpsc::unbounded_channel());
         let start_write = |store_index: usize| {
             let is_copy = store_index != range_index;
             let entries = batch.entries.iter().map(|entry| CommitEntry { is_copy, ..entry.clone() }).collect();

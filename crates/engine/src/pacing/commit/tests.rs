@@ -346,7 +346,7 @@ fn sends_larger_groups_up_to_twice_as_often() {
 }
 
 #[test]
-fn hedges_a_large_record_after_the_small_ones_and_only_with_spare_bytes() {
+fn hedges_a_large_record_after_the_small_ones_and_only_with_unused_byte_budget() {
     assert_eq!(list_objects(&[500, 10], 2, Duration::ZERO), [vec![0, 1], vec![1], vec![1, 0]]);
     assert_eq!(list_objects(&[50_000, 10], 2, Duration::ZERO), [vec![0, 1], vec![1]]);
 }

@@ -22,12 +22,12 @@ use super::Recoverer;
 use super::index::LogIndex;
 use super::progress::Takeover;
 use super::source::LogSource;
-use crate::bucket::{RecordCopy, create_stream_id};
+use crate::bucket::{StoredRecord, create_stream_id};
 use crate::error::{EngineError, Result};
 use crate::util::memory::Reservation;
 
 /// A takeover reports a stall once too few members have answered for this long. A restart of a server takes less.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long [`Wait::ForAllMembers`] waits for the last member.
 const LAST_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before a member that does not count is asked again. It doubles up to `MAX_RETRY_DELAY`.
@@ -94,7 +94,7 @@ async fn fence_group(
         if !is_waiting && view.is_complete() {
             return view;
         }
-        if view.has_all_answers() || started_at.elapsed() >= SILENCE_TIMEOUT {
+        if view.has_all_answers() || started_at.elapsed() >= INACTIVITY_TIMEOUT {
             if takeover.salvaged_disk.is_some() {
                 return view;
             }
@@ -184,7 +184,7 @@ impl FencedGroups {
     }
 }
 
-fn decode_batches(reader: &GroupReader, numbers: &[u64], table: &CheckpointTable) -> Result<Vec<RecordCopy>> {
+fn decode_batches(reader: &GroupReader, numbers: &[u64], table: &CheckpointTable) -> Result<Vec<StoredRecord>> {
     let mut copies = Vec::new();
     for number in numbers {
         copies.extend(reader.decode_batch(*number)?.filter(|copy| !table.covers_record(copy.entry.id)));
@@ -197,13 +197,13 @@ pub(super) async fn list_available_copies(
     recoverer: &Recoverer,
     log_id: LogId,
     descriptor: &LogDescriptor,
-) -> impl Iterator<Item = RecordCopy> + use<> {
+) -> impl Iterator<Item = StoredRecord> + use<> {
     let read_group = async |group: &ServerGroup| {
         let (stream, mut view) = (get_stream_id(log_id, descriptor, group), GroupView::new(group.clone()));
         let fences = group
             .members
             .iter()
-            .map(|member| timeout(SILENCE_TIMEOUT, fence_member(recoverer, &member.url, stream, group.floor)));
+            .map(|member| timeout(INACTIVITY_TIMEOUT, fence_member(recoverer, &member.url, stream, group.floor)));
         for (index, answer) in join_all(fences).await.into_iter().enumerate() {
             answer.into_iter().for_each(|answer| _ = view.record_answer(index, answer));
         }

@@ -17,7 +17,7 @@ use wakedisk_log_protocol::{BatchRange, LogServerClient, StreamId};
 use wakedisk_store::Requester;
 
 use super::proof::GroupView;
-use crate::bucket::{LogServers, RecordCopy, RecordLocation, SlotId, SourceId, locate_copies};
+use crate::bucket::{LogServers, RecordLocation, SlotId, SourceId, StoredRecord, locate_copies};
 use crate::error::{EngineError, Result};
 use crate::takeover::source::LogSource;
 
@@ -29,7 +29,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// A member has this long for each `REQUEST_SIZE` of a request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
-struct Member {
+struct MemberReader {
     url: String,
     client: Result<Arc<dyn LogServerClient>>,
     /// It is asked last, because it has not answered the fence, or its latest read failed or was hedged.
@@ -38,7 +38,7 @@ struct Member {
     answer_count: AtomicUsize,
 }
 
-impl Member {
+impl MemberReader {
     async fn read_ranges(&self, stream: StreamId, ranges: Vec<BatchRange>) -> Result<Vec<Option<Bytes>>, String> {
         let client = self.client.as_ref().map_err(ToString::to_string)?;
         let size: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
@@ -54,7 +54,7 @@ impl Member {
 pub(in crate::takeover) struct GroupReader {
     log_id: LogId,
     stream: StreamId,
-    members: Arc<[Member]>,
+    members: Arc<[MemberReader]>,
     /// `None` on a host that only repacks a share.
     view: Option<GroupView>,
     permits: Semaphore,
@@ -70,7 +70,7 @@ impl GroupReader {
         group: &ServerGroup,
         view: Option<GroupView>,
     ) -> Arc<Self> {
-        let create_member = |(index, member): (usize, &wakedisk_format::ServerMember)| Member {
+        let create_member = |(index, member): (usize, &wakedisk_format::ServerMember)| MemberReader {
             url: member.url.clone(),
             client: servers.connect(&member.url),
             is_avoided: view.as_ref().is_some_and(|view| !view.has_answered(index)).into(),
@@ -96,7 +96,7 @@ impl GroupReader {
     }
 
     /// Decodes the first intact copy of the index part of batch `number`.
-    pub(super) fn decode_batch(&self, number: u64) -> Result<impl Iterator<Item = RecordCopy> + use<>> {
+    pub(super) fn decode_batch(&self, number: u64) -> Result<impl Iterator<Item = StoredRecord> + use<>> {
         let (log_id, group_number) = (self.log_id, self.get_group_number());
         let mut result = Err(FormatError::Malformed("no member has it".into()));
         for index in self.get_view().iter_indexes(number) {
@@ -188,7 +188,7 @@ impl GroupReader {
 
 #[async_trait]
 impl LogSource for GroupReader {
-    async fn list_copies(&self, slot: SlotId) -> Result<Vec<RecordCopy>> {
+    async fn list_copies(&self, slot: SlotId) -> Result<Vec<StoredRecord>> {
         Ok(self.decode_batch(slot.slot)?.collect())
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use super::UplinkStatus;
-use super::window::{Period, Window};
+use super::window::{Period, UplinkWindow};
 use crate::Priority;
 use crate::SaturatingDuration;
 
@@ -147,7 +147,7 @@ impl<S: Sender> Upload<S> {
 pub(super) struct Gate<S> {
     uploads: BTreeMap<UploadId, Upload<S>>,
     next_id: UploadId,
-    window: Window,
+    window: UplinkWindow,
     polled_at: Instant,
     /// The uploads that ended since then had this many bytes that were not known to be acknowledged.
     finished_bytes: u64,
@@ -167,7 +167,7 @@ impl<S: Sender> Gate<S> {
         Self {
             uploads: BTreeMap::new(),
             next_id: 0,
-            window: Window::new(),
+            window: UplinkWindow::new(),
             polled_at: now,
             finished_bytes: 0,
             appended_bytes,

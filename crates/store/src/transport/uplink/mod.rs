@@ -19,7 +19,7 @@ use az::StrictAs;
 use parking_lot::{Condvar, Mutex};
 
 use self::gate::{Gate, Sender, SocketSample, UploadId};
-use crate::{Priority, Progress};
+use crate::{Priority, ProgressTracker};
 
 /// epoll does not report acknowledgements, so a thread polls for them while any upload waits.
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
@@ -66,7 +66,7 @@ struct SocketSender {
     /// The bytes that the socket was given before this upload.
     start_offset: u64,
     waker: Option<Waker>,
-    progress: Option<Progress>,
+    progress: Option<ProgressTracker>,
 }
 
 impl Sender for SocketSender {
@@ -106,7 +106,7 @@ pub(crate) struct GatedUpload(UploadId);
 impl GatedUpload {
     /// `socket` has been given `start_offset` bytes so far.
     pub fn start(socket: RawFd, start_offset: u64, priority: Priority, size: u64) -> Self {
-        let sender = SocketSender { socket, start_offset, waker: None, progress: Progress::get_current() };
+        let sender = SocketSender { socket, start_offset, waker: None, progress: ProgressTracker::get_current() };
         Self(GATE.lock().start_upload(sender, priority, size, Instant::now()))
     }
 

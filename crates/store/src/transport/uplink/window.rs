@@ -45,7 +45,7 @@ struct Round {
     has_gap: bool,
 }
 
-pub(super) struct Window {
+pub(super) struct UplinkWindow {
     size: f64,
     round: Round,
     target: TargetDelay,
@@ -56,7 +56,7 @@ pub(super) struct Window {
     has_queue: bool,
 }
 
-impl Window {
+impl UplinkWindow {
     pub fn new() -> Self {
         let (round, target) = (Round::default(), TargetDelay::new());
         Self { size: INITIAL_SIZE, round, target, delivery_rate: None, delays: [0.0; 3], has_queue: false }

@@ -17,9 +17,9 @@ use super::*;
 type Export = (Attachment, std::sync::Arc<dyn BlockDevice>);
 
 /// The successor of `wakedisk upgrade`. Dropping it kills it.
-struct Successor(Pid);
+struct SuccessorProcess(Pid);
 
-impl Drop for Successor {
+impl Drop for SuccessorProcess {
     fn drop(&mut self) {
         let _ = kill_process(self.0, Signal::KILL);
     }
@@ -86,7 +86,7 @@ async fn disk_waits_for_free_descriptors_in_the_successor() {
 }
 
 /// Returns the process that `wakedisk upgrade` has started for `predecessor`.
-fn find_successor(predecessor: &Process) -> Successor {
+fn find_successor(predecessor: &Process) -> SuccessorProcess {
     // The path of the successor's executable has no symbolic links, so it can differ.
     let read_arguments = |pid: &str| {
         let command = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
@@ -95,7 +95,7 @@ fn find_successor(predecessor: &Process) -> Successor {
     let expected = [&read_arguments(&predecessor.pid().to_string())[..], b"--replace\0"].concat();
     let mut pids = fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let pid = pids.find(|pid| read_arguments(pid) == expected).unwrap();
-    Successor(Pid::from_raw(pid.parse().unwrap()).unwrap())
+    SuccessorProcess(Pid::from_raw(pid.parse().unwrap()).unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,14 +11,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 thread_local! {
     /// The descriptors of the value that this thread is encoding or decoding.
-    static DESCRIPTORS: RefCell<Vec<Descriptor>> = const { RefCell::new(Vec::new()) };
+    static DESCRIPTORS: RefCell<Vec<SharedFd>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A shared descriptor of any kind. Its serialized form is an index into the list that [`encode_value`] returns.
 #[derive(Debug, Clone)]
-pub struct Descriptor(pub Arc<File>);
+pub struct SharedFd(pub Arc<File>);
 
-impl Descriptor {
+impl SharedFd {
     pub fn new(descriptor: impl Into<OwnedFd>) -> Self {
         Self(Arc::new(descriptor.into().into()))
     }
@@ -35,14 +35,14 @@ impl Descriptor {
     }
 }
 
-impl Serialize for Descriptor {
+impl Serialize for SharedFd {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         DESCRIPTORS.with_borrow_mut(|descriptors| descriptors.push(self.clone()));
         (DESCRIPTORS.with_borrow(Vec::len) - 1).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for Descriptor {
+impl<'de> Deserialize<'de> for SharedFd {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let index = usize::deserialize(deserializer)?;
         let descriptor = DESCRIPTORS.with_borrow(|descriptors| descriptors.get(index).cloned());
@@ -51,13 +51,13 @@ impl<'de> Deserialize<'de> for Descriptor {
 }
 
 /// Encodes `value` as CBOR with field names, so that a later release can add fields.
-pub fn encode_value(value: &impl Serialize) -> io::Result<(Vec<u8>, Vec<Descriptor>)> {
+pub fn encode_value(value: &impl Serialize) -> io::Result<(Vec<u8>, Vec<SharedFd>)> {
     let mut bytes = Vec::new();
     let (result, descriptors) = (ciborium::into_writer(value, &mut bytes), DESCRIPTORS.take());
     result.map(|()| (bytes, descriptors)).map_err(io::Error::other)
 }
 
-pub fn decode_value<T: DeserializeOwned>(bytes: &[u8], descriptors: Vec<Descriptor>) -> io::Result<T> {
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8], descriptors: Vec<SharedFd>) -> io::Result<T> {
     DESCRIPTORS.set(descriptors);
     let result = ciborium::from_reader(bytes);
     DESCRIPTORS.take();
