@@ -25,31 +25,13 @@ const ENGINE_LAYERS: Layers = &[
 ];
 
 const HOST_LAYERS: Layers = &[
-    &[
-        "access",
-        "activity",
-        "changed_blocks",
-        "cordon",
-        "crash_attribution",
-        "descriptor_shortage",
-        "error",
-        "host_directory",
-        "limiter",
-        "log_stores",
-        "metrics",
-        "runtime",
-        "signals",
-        "sockets",
-    ],
-    &["log_servers", "journal_directory", "mount_service"],
-    &["config", "metered_device", "settings", "socket_directory"],
-    &["file_export", "rate_quotas"],
-    &["config_file", "tls", "tokens", "export", "peers", "unix_sockets"],
-    &["api_connections", "exports", "restrictions", "transfers"],
-    &["api_server", "daemon", "handover", "restart", "resumption"],
-    &["credentials", "master_keys", "placement"],
-    &["config_check", "routes"],
-    &["log_server_process", "process"],
+    &["error", "metrics", "runtime", "signals", "sockets"],
+    &["config", "settings"],
+    &["auth", "cluster"],
+    &["export", "transfers"],
+    &["daemon"],
+    &["api"],
+    &["process"],
 ];
 
 /// The items of `wakedisk_format::keys` whose names start with these are reserved to `bucket`.

@@ -13,13 +13,13 @@ use wakedisk_backup::{Backup, Peers};
 use wakedisk_engine::{Account, Dependencies, Engine, EngineError, HostInfo, LogId, LogServerInfo, QuotaAmount};
 use wakedisk_store::Environment;
 
+use crate::auth::restrictions::Restrictions;
+use crate::cluster::host_directory::HostDirectory;
+use crate::cluster::peers::PeerClients;
 use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::error::{HostError, HostResult};
-use crate::exports::Exports;
-use crate::host_directory::HostDirectory;
+use crate::export::exports::Exports;
 use crate::metrics::Metrics;
-use crate::peers::PeerClients;
-use crate::restrictions::Restrictions;
 use crate::transfers::Transfers;
 
 /// The most gc and fsck requests that run at once.

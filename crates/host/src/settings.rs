@@ -4,10 +4,13 @@
 
 mod api;
 mod backup;
+pub mod config_file;
 mod encryption;
 mod engine;
 mod gc;
 mod limits;
+pub mod log_servers;
+pub mod log_stores;
 pub mod parsers;
 
 use std::net::SocketAddr;
@@ -25,8 +28,8 @@ use self::backup::BackupSettings;
 pub use self::encryption::{EncryptionSettings, parse_master_keys};
 use self::engine::EngineSettings;
 use self::limits::LimitSettings;
-use crate::log_servers::{LogServerSettings, compute_bucket_id};
-use crate::log_stores::LogStoreSettings;
+use crate::settings::log_servers::{LogServerSettings, compute_bucket_id};
+use crate::settings::log_stores::LogStoreSettings;
 
 /// The heading of the settings that only `--help-tuning` lists.
 pub const TUNING_HEADING: &str = "Engine tuning";

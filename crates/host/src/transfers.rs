@@ -12,8 +12,8 @@ use wakedisk_api::ErrorKind;
 use wakedisk_engine::{Import, check_tenant};
 use wakedisk_store::Environment;
 
+use crate::auth::tokens::Principal;
 use crate::error::{HostError, HostResult};
-use crate::tokens::Principal;
 
 const MAX_IMPORT_COUNT: usize = 64;
 /// Each holds up to three times `MAX_TRANSFER_SIZE` in memory.

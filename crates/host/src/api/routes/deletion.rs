@@ -1,0 +1,160 @@
+//! Deleting, undeleting and purging disks.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use utoipa_axum::routes;
+use wakedisk_api::{
+    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, ErrorKind, PurgeRequest,
+    UndeleteRequest,
+};
+use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey};
+
+use super::Routes;
+use super::disks::describe_creation;
+use super::extract::{JsonBody, NamePath, QueryParameters, parse_new_name};
+use crate::auth::restrictions::Restrictions;
+use crate::auth::tokens::Principal;
+use crate::daemon::Daemon;
+use crate::error::{HostError, HostResult};
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(delete_disk))
+        .routes(routes!(purge_disk))
+        .routes(routes!(delete_or_purge_disk))
+        .routes(routes!(undelete_disk))
+        .routes(routes!(list_deleted_disks))
+}
+
+pub(super) fn parse_disk_id(text: String) -> HostResult<DiskId> {
+    text.parse()
+        .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
+}
+
+pub(super) fn parse_cursor(text: String) -> HostResult<DiskKey> {
+    let parse_key = |(name, incarnation): (&str, &str)| {
+        Some(DiskKey { name: name.parse().ok()?, incarnation: incarnation.parse().ok()? })
+    };
+    let key = text.split_once(':').and_then(parse_key);
+    key.ok_or_else(|| HostError::invalid_argument(format!("after is {text:?}: expected the `next_after` of a page")))
+}
+
+/// Gives a `prefix=` token `message` in place of that of an error of `kind`, which can name any disk.
+fn redact_error(error: HostError, principal: &Principal, kind: ErrorKind, message: String) -> HostError {
+    match (error, principal) {
+        (HostError::Other(error), Principal::Disks { .. }) if error.kind == kind => HostError::new(kind, message),
+        (error, _) => error,
+    }
+}
+
+/// Delete a sleeping disk and its snapshots
+///
+/// The name is free at once. The disk can be undeleted for 24 hours by default. Its forks are not affected.
+#[utoipa::path(post, path = "/v1/disks/{name}/delete", tag = "disks", params(("name" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
+    daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?;
+    tracing::info!(disk = %name, "disk was deleted");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Irreversibly delete a sleeping or deleted disk and its snapshots
+///
+/// Its forks are not affected.
+#[utoipa::path(post, path = "/v1/disks/{name}/purge", tag = "disks", params(("name" = String, Path)),
+    request_body = PurgeRequest, responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn purge_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
+    JsonBody(PurgeRequest { id, damaged }): JsonBody<PurgeRequest>,
+) -> HostResult<StatusCode> {
+    match (id.map(parse_disk_id).transpose()?, damaged) {
+        (id, false) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
+        (None, true) if Restrictions::get_current().version().is_some() => {
+            return Err(HostError::invalid_argument(
+                "a damaged head has no version: send a deadline with damaged=true",
+            ));
+        }
+        (None, true) => daemon.run_with_timeout(daemon.engine.purge_damaged_heads(&name)).await.map_err(|error| {
+            let message = format!(
+                "cannot purge disk {name}: a fork or an unfinished undelete depends on a damaged head, or a head has \
+                 changed; the same request with the scope `admin` gets the details, which can name other disks"
+            );
+            redact_error(error, &principal, ErrorKind::Conflict, message)
+        })?,
+        (Some(_), true) => return Err(HostError::invalid_argument("id is not valid with damaged=true")),
+    }
+    tracing::info!(disk = %name, "disk was purged");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Delete or purge a disk
+///
+/// The same as `POST /v1/disks/{name}/delete` and `/purge`.
+#[utoipa::path(delete, path = "/v1/disks/{name}", tag = "disks", params(("name" = String, Path), DeleteQuery),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_or_purge_disk(
+    daemon: State<Arc<Daemon>>,
+    name: NamePath,
+    principal: Extension<Principal>,
+    QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
+) -> HostResult<StatusCode> {
+    match (purge, id) {
+        (true, id) => purge_disk(daemon, name, principal, JsonBody(PurgeRequest { id, damaged: false })).await,
+        (false, None) => delete_disk(daemon, name).await,
+        (false, Some(_)) => Err(HostError::invalid_argument("id is valid only with purge=true")),
+    }
+}
+
+/// Undelete a disk with its snapshots
+///
+/// Succeeds too if the disk has already been undeleted under that name.
+#[utoipa::path(post, path = "/v1/disks/{name}/undelete", tag = "disks", params(("name" = String, Path)),
+    request_body = UndeleteRequest, responses((status = OK, body = Creation), (status = "default", body = ApiError)))]
+async fn undelete_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    Extension(principal): Extension<Principal>,
+    JsonBody(request): JsonBody<UndeleteRequest>,
+) -> HostResult<Json<Creation>> {
+    let new_name = request.name.as_deref().map_or(Ok(name.clone()), parse_new_name)?;
+    principal.check_disk_name(&new_name)?;
+    let id = request.id.map(parse_disk_id).transpose()?;
+    let creation =
+        daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await.map_err(|error| {
+            let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
+            let message =
+                format!("no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted");
+            redact_error(error, &principal, ErrorKind::NotFound, message)
+        })?;
+    tracing::info!(disk = %new_name, previous_name = %name, "disk was undeleted");
+    Ok(Json(describe_creation(creation)))
+}
+
+/// List one page of the disks that can be undeleted
+#[utoipa::path(get, path = "/v1/deleted-disks", tag = "disks", params(DeletedDiskQuery),
+    responses((status = OK, body = DeletedDiskPage), (status = "default", body = ApiError)))]
+async fn list_deleted_disks(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(principal): Extension<Principal>,
+    QueryParameters(query): QueryParameters<DeletedDiskQuery>,
+) -> HostResult<Json<DeletedDiskPage>> {
+    let after = query.after.filter(|after| !after.is_empty()).map(parse_cursor).transpose()?;
+    let page =
+        daemon.run_query(daemon.engine.catalog.find_deleted_disks(principal.get_name_prefix(), after.as_ref())).await?;
+    let describe_disk = |DeletedDiskInfo { name, id, version, size, snapshot_count, deleted_at }| DeletedDisk {
+        name: name.to_string(),
+        id: id.to_string(),
+        version: version.to_string(),
+        size,
+        snapshot_count,
+        deleted_at,
+    };
+    let next_after = page.next_after.map(|key| format!("{}:{}", key.name, key.incarnation));
+    let damaged_names = page.damaged_names.iter().map(ToString::to_string).collect();
+    Ok(Json(DeletedDiskPage { disks: page.disks.into_iter().map(describe_disk).collect(), damaged_names, next_after }))
+}

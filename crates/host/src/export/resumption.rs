@@ -1,0 +1,136 @@
+//! Serves again the disks whose write journals an earlier process has left, by a graceful stop or by a crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::oneshot;
+use wakedisk_api::ErrorKind;
+use wakedisk_engine::{AttachmentId, DiskName, EngineError};
+use wakedisk_journal::WriteJournal;
+
+use crate::error::{HostError, HostResult};
+use crate::export::exports::{ExportSource, Exports};
+use crate::sockets::ExportDescription;
+
+/// A process that is exiting releases its journals a moment after its socket directory.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Why an attempt has failed.
+enum Failure {
+    /// No guest may ever continue, so the journal is removed.
+    Refused(HostError),
+    /// The journal stays, and a later attempt may succeed.
+    Postponed(String),
+    /// The same, until the key of the disk's tenant is available.
+    MissingKey(String),
+    /// The journal stays for another process.
+    Skipped(String),
+}
+
+/// Lists the journals that this process is not using. The result returns once each has had one attempt; those that must
+/// be repeated continue in the background.
+pub async fn resume_exports(exports: Arc<Exports>) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let (mut ids, served_ids) = (exports.sockets.list_journals().await?, exports.list_attachments());
+    ids.retain(|id| !served_ids.contains(id) && exports.pending_resumptions.lock().insert(*id));
+    let start_resumption = |attachment_id| {
+        let (attempt_guard, has_attempt_ended) = oneshot::channel::<()>();
+        exports.environment.spawn(resume_with_retries(exports.clone(), attachment_id, attempt_guard));
+        has_attempt_ended
+    };
+    let attempts = join_all(ids.into_iter().map(start_resumption));
+    Ok(async { drop(attempts.await) })
+}
+
+async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId, attempt_guard: impl Send) {
+    let (mut attempt_guard, mut delay, mut logged_cause) = (Some(attempt_guard), FIRST_RETRY_DELAY, None);
+    while let Err(error) = resume_export(&exports, attachment_id).await {
+        let error = error.into_api_error();
+        let is_postponed = matches!(error.kind, ErrorKind::Busy | ErrorKind::KeyUnavailable);
+        if logged_cause.replace(error.message.clone()).as_ref() != Some(&error.message) {
+            tracing::warn!(%attachment_id, error = error.message, will_retry = is_postponed, "disk was not resumed");
+        }
+        if !is_postponed {
+            break;
+        }
+        attempt_guard.take_if(|_| delay > FIRST_RETRY_DELAY * 8 || exports.engine.is_draining());
+        tokio::time::sleep(delay).await;
+        delay = (delay * 2).min(MAX_RETRY_DELAY);
+        exports.wait_until_not_draining().await;
+    }
+    exports.pending_resumptions.lock().remove(&attachment_id);
+}
+
+/// Makes one attempt. It fails with `busy` or `key_unavailable` if a later one may succeed.
+pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> HostResult<()> {
+    match attempt_resumption(exports, attachment_id).await {
+        Ok(()) => Ok(()),
+        Err(Failure::Postponed(cause)) => Err(HostError::new(ErrorKind::Busy, cause)),
+        Err(Failure::MissingKey(cause)) => Err(HostError::new(ErrorKind::KeyUnavailable, cause)),
+        Err(Failure::Skipped(cause)) => Err(HostError::new(ErrorKind::Conflict, cause)),
+        Err(Failure::Refused(error)) => {
+            exports.remove_attachment(attachment_id).await;
+            exports.metrics.refused_resumptions.inc();
+            Err(error)
+        }
+    }
+}
+
+/// A drain or a shutdown that has begun would miss a disk that is opened now.
+fn check_not_draining(exports: &Exports) -> Result<(), Failure> {
+    match exports.engine.is_draining() {
+        true => Err(Failure::Postponed("the host is draining or shutting down".to_owned())),
+        false => Ok(()),
+    }
+}
+
+fn refuse_journal(cause: impl ToString) -> Failure {
+    Failure::Refused(HostError::new(ErrorKind::Conflict, cause.to_string()))
+}
+
+async fn open_journal(exports: &Exports, attachment_id: AttachmentId) -> Result<WriteJournal, Failure> {
+    let budget = exports.journal_budget.clone();
+    let storage = exports.sockets.open_journal(attachment_id, budget.get_max_journal_size()).await;
+    let storage = storage.map_err(|error| Failure::Postponed(format!("{error:#}")))?;
+    let storage = storage.ok_or_else(|| refuse_journal("its write journal is missing"))?;
+    let open = exports.environment.run_blocking(move || WriteJournal::open(storage, budget, attachment_id));
+    open.await.map_err(refuse_journal)
+}
+
+async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId) -> Result<(), Failure> {
+    check_not_draining(exports)?;
+    if exports.list_exports().iter().any(|export| export.disk().attachment_id() == attachment_id) {
+        return Ok(());
+    }
+    let journal = open_journal(exports, attachment_id).await?;
+    let ExportDescription { disk, options, limits, store, io_totals } =
+        serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
+    if store != exports.config.store_name {
+        let own_store = &exports.config.store_name;
+        let cause = format!("disk {disk} is in {store}, not in {own_store}: restart with that store to resume it");
+        return Err(Failure::Skipped(cause));
+    }
+    let name: DiskName = disk.parse().map_err(refuse_journal)?;
+    // The disk's lock is held meanwhile, so that no wake or sleep precedes the resumption.
+    let resumption = exports.run_exclusively(&name, async move |exports, name| {
+        let resume = async {
+            let _permit = exports.open_permits.acquire().await;
+            check_not_draining(&exports)?;
+            let disk = exports.engine.resume_disk(&name, journal).await.map_err(|error| {
+                let cause = format!("disk {name}: {error}");
+                match error {
+                    EngineError::KeyUnavailable(_) => Failure::MissingKey(cause),
+                    _ if error.is_final_refusal() => refuse_journal(cause),
+                    _ => Failure::Postponed(cause),
+                }
+            })?;
+            let export = exports.open_export(disk, options, limits, ExportSource::Resumption).await;
+            export.map_err(Failure::Refused)?.device.add_earlier_totals(io_totals);
+            exports.metrics.resumptions.inc();
+            Ok(())
+        };
+        Ok(resume.await)
+    });
+    resumption.await.map_err(|error| Failure::Postponed(error.into_api_error().message))?
+}
