@@ -37,7 +37,6 @@ pub use crate::catalog::Catalog;
 pub use crate::dispatch::Peers;
 pub use crate::error::BackupError;
 use crate::error::Result;
-pub use crate::record::is_replica_name;
 pub use crate::restore::Restorer;
 pub use crate::retention::{KeepRule, Retention};
 use crate::schedule::Scheduler;

@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wakedisk_api::{ApiError, BackupPass, BackupProblem, BackupReport, Disk, DiskPage, ErrorKind, ListQuery};
 use wakedisk_engine::DiskId;
-use wakedisk_format::BackupKey;
+use wakedisk_format::{BackupKey, is_replica_name};
 use wakedisk_store::ETag;
 
 use crate::dispatch::{Dispatcher, RETRY_DELAYS};
 use crate::error::{BackupError, Result};
-use crate::record::{compute_fingerprint, is_replica_name};
+use crate::record::compute_fingerprint;
 use crate::tenants::follow_tenants;
 use crate::worker::{JobResult, Outcome, Task, Worker};
 

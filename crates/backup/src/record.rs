@@ -8,24 +8,10 @@ use wakedisk_engine::{DiskName, SnapshotName};
 
 use crate::retention::Retention;
 
-const REPLICA_PREFIX: &str = "backup-replica-";
-
-pub(crate) fn format_replica_name(id: u128) -> DiskName {
-    format!("{REPLICA_PREFIX}{id:032x}").parse().expect("letters, digits and '-' are a valid name")
-}
-
-fn has_hex_suffix(name: &str, prefix: &str, digit_count: usize) -> bool {
-    let is_suffix = |suffix: &str| suffix.len() == digit_count && suffix.bytes().all(|byte| byte.is_ascii_hexdigit());
-    name.strip_prefix(prefix).is_some_and(is_suffix)
-}
-
-pub fn is_replica_name(name: &str) -> bool {
-    has_hex_suffix(name, REPLICA_PREFIX, 32)
-}
-
 /// Returns whether `snapshot` belongs to neither a backup nor a running fork.
 pub(crate) fn is_user_snapshot(snapshot: &Snapshot) -> bool {
-    let is_temporary = snapshot.expires_at.is_some() && has_hex_suffix(&snapshot.name, "fork-", 16);
+    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let is_temporary = snapshot.expires_at.is_some() && snapshot.name.strip_prefix("fork-").is_some_and(is_id);
     !is_backup_snapshot(&snapshot.name) && !is_temporary
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_LENGTH: usize = 128;
+const REPLICA_PREFIX: &str = "backup-replica-";
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -21,6 +22,17 @@ impl DiskName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// Returns the name of a disk whose snapshots are restore points. Clients cannot create such a name.
+    pub fn from_replica_id(id: u128) -> Self {
+        Self(format!("{REPLICA_PREFIX}{id:032x}").into())
+    }
+}
+
+/// Returns whether `name` has the form of [`DiskName::from_replica_id`].
+pub fn is_replica_name(name: &str) -> bool {
+    name.strip_prefix(REPLICA_PREFIX)
+        .is_some_and(|id| id.len() == 32 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
 impl FromStr for DiskName {

@@ -49,7 +49,7 @@ pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, BucketId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId,
-    SnapshotName, StreamIncarnation, TenantName,
+    SnapshotName, StreamIncarnation, TenantName, is_replica_name,
 };
 pub use invariants::Invariants;
 pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};

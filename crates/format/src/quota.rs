@@ -15,8 +15,10 @@ pub enum Account {
 }
 
 impl Account {
+    /// A backup's replica is in no account, so that a quota of the target blocks neither a backup nor a restore.
     pub fn contains(&self, name: &DiskName, tenant: Option<&TenantName>) -> bool {
         match self {
+            _ if crate::is_replica_name(name.as_str()) => false,
             Self::Prefix(prefix) => name.as_str().starts_with(prefix),
             Self::Tenant(expected) => tenant == Some(expected),
         }

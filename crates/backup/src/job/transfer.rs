@@ -14,7 +14,7 @@ use wakedisk_format::BackupKey;
 use super::{Job, SourceState, describe_change};
 use crate::copy::Copier;
 use crate::error::{BackupError, Result, allow_absent, allow_not_found};
-use crate::record::{Base, Location, PartialContent, Replica, format_replica_name, get_content_key};
+use crate::record::{Base, Location, PartialContent, Replica, get_content_key};
 use crate::tenants::ensure_tenant;
 
 /// The state of a replica from which a transfer starts.
@@ -159,7 +159,7 @@ impl Job<'_> {
     }
 
     async fn add_replica(&mut self) -> Result<DiskName> {
-        let name = format_replica_name(self.worker.environment.generate_id());
+        let name = DiskName::from_replica_id(self.worker.environment.generate_id());
         self.record.value.replicas.push(Replica { name: name.clone(), is_damaged: false, contents: BTreeMap::new() });
         self.save_record().await.map(|()| name)
     }

@@ -43,6 +43,7 @@ pub fn find_accounts<'a, T>(
     }
     let prefixes = (1..=name.as_str().len()).map(|length| Account::Prefix(name.as_str()[..length].to_owned()));
     let candidates = prefixes.chain(tenant.cloned().map(Account::Tenant));
+    let candidates = candidates.filter(|account| account.contains(name, tenant));
     candidates.filter_map(|account| accounts.get_key_value(&account)).collect()
 }
 

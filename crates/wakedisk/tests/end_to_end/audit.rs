@@ -4,7 +4,9 @@ use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde_json::{Value, json};
-use wakedisk_api::{Client, ErrorKind, ExportRequest, WakeRequest};
+use wakedisk_api::{Client, CreateRequest, ErrorKind, ExportRequest, WakeRequest};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
+use wakedisk_dev_store::Settings;
 
 use crate::access_control::format_token_file;
 use crate::fixture::*;
@@ -13,10 +15,14 @@ use crate::http_api::send_request;
 static NEXT_MARKER: AtomicU64 = AtomicU64::new(0);
 
 async fn start_audited_hosts(log_format: &str) -> (Fixture, Client) {
-    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let store = StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() });
+    let config = ClusterConfig { host_count: 0, store, has_key_store: true, ..ClusterConfig::new(BINARY) };
+    let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
     let path = fixture.cluster.directory().join("tokens");
     let pairs = [("a-token", "prefix=a."), ("b-token", "prefix=b."), (fixture.cluster.token(), "host")];
-    fs::write(&path, format_token_file(&pairs)).unwrap();
+    let mut tokens: Value = serde_json::from_str(&format_token_file(&pairs)).unwrap();
+    tokens[0]["quota"] = json!({"size": "4M"});
+    fs::write(&path, tokens.to_string()).unwrap();
     for _ in 0..2 {
         fixture.cluster.add_host(&["--token-file", path.to_str().unwrap(), "--log-format", log_format]).await.unwrap();
     }
@@ -51,6 +57,7 @@ async fn each_change_export_and_refusal_has_one_line_on_the_host_that_received_i
     client.get_disk_status("a.disk").await.unwrap();
     client.list_all_disks().await.unwrap();
     assert_eq!(client.resize_disk("a.disk", 512).await.unwrap_err().kind, ErrorKind::InvalidArgument);
+    assert_eq!(client.resize_disk("a.disk", 8 << 20).await.unwrap_err().kind, ErrorKind::QuotaExceeded);
     assert_eq!(client.get_disk_status("b.disk").await.unwrap_err().kind, ErrorKind::Forbidden);
     assert_eq!(send_request(&fixture, Some("wrong"), "GET", "/v1/disks/a.disk?token=a-token", "").await.0, 401);
 
@@ -65,13 +72,14 @@ async fn each_change_export_and_refusal_has_one_line_on_the_host_that_received_i
         json!([token, "POST /v1/exports", "a.disk", "ok"]),
         json!([token, "GET /v1/exports/{id}/data", "a.disk", "ok"]),
         json!([token, "PUT /v1/disks/{name}/size", "a.disk", "invalid_argument"]),
+        json!([token, "PUT /v1/disks/{name}/size", "a.disk", "quota_exceeded"]),
         json!([token, "GET /v1/disks/{name}", "b.disk", "forbidden"]),
         json!([null, "GET /v1/disks/{name}", "a.disk", "unauthorized"]),
     ];
     assert_eq!(lines.iter().map(summarize).collect::<Vec<_>>(), expected);
     assert!(lines.iter().all(|line| line["peer"].as_str().unwrap().starts_with("127.0.0.1:")), "{lines:?}");
     assert_eq!(lines[3]["arguments"], r#"{"name":"a.fork","snapshot":"v1"}"#);
-    assert!(!lines[8].to_string().contains("a-token"), "{}", lines[8]);
+    assert!(!lines[9].to_string().contains("a-token"), "{}", lines[9]);
     assert_eq!(read_audit_lines(&fixture, 1).await, [] as [Value; 0]);
 }
 
@@ -119,4 +127,18 @@ async fn flood_of_refusals_is_counted_and_hides_no_other_line() {
     let count_lines = |disk: &str| lines.iter().filter(|line| line["disk"] == disk).count() as u64;
     assert!((1000..=max_line_count).contains(&count_lines("b.disk")), "line_count={}", count_lines("b.disk"));
     assert_eq!((count_lines("b.disk") as f64 + suppressed_count, count_lines("a.disk")), (REQUEST_COUNT as f64, 2));
+}
+
+#[tokio::test]
+async fn request_for_a_disabled_tenant_is_a_refusal_within_the_limit() {
+    let (fixture, client) = start_audited_hosts("json").await;
+    let host = fixture.get_host(0);
+    let admin = host.client();
+    admin.create_tenant("acme", false).await.unwrap();
+    admin.disable_tenant("acme").await.unwrap();
+    let request = CreateRequest { size: 1 << 20, labels: Default::default(), tenant: Some("acme".to_owned()) };
+    let refused_count = read_metric(admin, "api_refused_requests_total").await;
+    assert_eq!(admin.create_disk_with("a.disk", &request).await.unwrap_err().kind, ErrorKind::KeyUnavailable);
+    assert_eq!(read_metric(admin, "api_refused_requests_total").await, refused_count + 1.0);
+    assert_eq!(client.get_disk_status("a.disk").await.unwrap_err().kind, ErrorKind::NotFound);
 }

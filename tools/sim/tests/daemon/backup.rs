@@ -188,7 +188,7 @@ impl Pair {
 
     async fn list_replicas(&self) -> Vec<String> {
         let names = self.target().client.list_all_disks().await.unwrap().into_iter().map(|disk| disk.name);
-        names.filter(|name| wakedisk_backup::is_replica_name(name)).collect()
+        names.filter(|name| wakedisk_engine::is_replica_name(name)).collect()
     }
 }
 

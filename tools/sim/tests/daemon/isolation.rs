@@ -291,3 +291,13 @@ async fn usage_adds_up_every_page_and_purges_empty_the_index_of_the_tenant() {
     tokio::time::sleep(Duration::from_secs(600)).await;
     assert_eq!(cluster.store.list_keys("owned/"), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn usage_of_an_unknown_tenant_is_an_error() {
+    let (_cluster, [host, _]) = start_cluster().await;
+    let get_usage = async |tenant: &str| {
+        host.client.get_total_usage(TotalUsageQuery { tenant: Some(tenant.to_owned()), ..Default::default() }).await
+    };
+    assert_eq!(get_usage("a").await.unwrap().disk_count, 0);
+    assert_eq!(get_usage("mistyped").await.unwrap_err().kind, ErrorKind::NotFound);
+}

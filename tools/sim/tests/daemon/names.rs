@@ -11,6 +11,12 @@ async fn new_disk_cannot_have_a_suffix_that_a_store_reserves() {
     check_refusal("disk.versions").await;
 }
 
+/// A backup would omit such a disk, and no quota would count it.
+#[tokio::test(start_paused = true)]
+async fn new_disk_cannot_have_the_name_of_a_backup_replica() {
+    check_refusal(&format!("backup-replica-{:032x}", 1)).await;
+}
+
 async fn check_refusal(name: &str) {
     let [host] = Cluster::default().start_hosts().await;
     let (client, fork) = (&host.client, ForkRequest::new(name));

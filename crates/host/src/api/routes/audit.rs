@@ -87,8 +87,9 @@ impl AuditLog {
 
 /// Returns whether a request that fails with `kind` is known to have had no effect.
 fn is_refusal(kind: ErrorKind) -> bool {
-    use ErrorKind::{Conflict, Fenced, HostUnavailable, PeerRefused};
-    matches!(kind, HostUnavailable | PeerRefused) || kind.get_http_status() < 500 && !matches!(kind, Conflict | Fenced)
+    use ErrorKind::{Conflict, Fenced, HostUnavailable, KeyUnavailable, PeerRefused};
+    matches!(kind, HostUnavailable | KeyUnavailable | PeerRefused)
+        || kind.get_http_status() < 500 && !matches!(kind, Conflict | Fenced)
 }
 
 /// Returns whether `kind` is about the sender of the request.
@@ -164,7 +165,8 @@ impl AuditedRequest {
 
     /// Returns false if the failure exceeds the budget of its token.
     fn record_failure(&self, ApiError { kind, message, .. }: &ApiError) -> bool {
-        let (has_line, is_host_failure) = (self.is_audited || is_denial(*kind), kind.get_http_status() >= 500);
+        let has_line = self.is_audited || matches!(kind, ErrorKind::Unauthorized | ErrorKind::Forbidden);
+        let is_host_failure = kind.get_http_status() >= 500;
         if (has_line || is_host_failure) && is_refusal(*kind) && !self.log.admit_refusal(self.details.token_name.get())
         {
             return false;

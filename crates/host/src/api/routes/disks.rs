@@ -204,7 +204,7 @@ async fn wake_disk(
     Extension(principal): Extension<Principal>,
     JsonBody(request): JsonBody<WakeRequest>,
 ) -> HostResult<Json<Attachment>> {
-    if wakedisk_backup::is_replica_name(name.as_str()) {
+    if wakedisk_engine::is_replica_name(name.as_str()) {
         let message = format!("disk {name} holds restore points, and only backups write it: use `backup restore`");
         return Err(HostError::new(ErrorKind::Conflict, message));
     }

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
-use wakedisk_engine::{DiskName, HolderInfo, TenantName};
+use wakedisk_engine::{DiskName, HolderInfo, TenantName, is_replica_name};
 
 use crate::cluster::peers::PROBE_TIMEOUT;
 use crate::daemon::Daemon;
@@ -26,6 +26,11 @@ pub fn parse_new_name(text: &str) -> HostResult<DiskName> {
     if let Some((suffix, store)) = RESERVED_SUFFIXES.iter().find(|(suffix, _)| text.ends_with(suffix)) {
         let message = format!("invalid name {text:?}: {store} does not list names that end in {suffix}");
         return Err(HostError::invalid_argument(message));
+    }
+    if is_replica_name(text) {
+        return Err(HostError::invalid_argument(format!(
+            "invalid name {text:?}: it is reserved for a backup's replica"
+        )));
     }
     Ok(name)
 }

@@ -88,6 +88,10 @@ async fn get_total_usage(
         damaged_names,
         next,
     } = daemon.run_query(page).await?;
+    // A disk proves that its tenant exists, so a first page with one does not depend on the key store.
+    if let Some(tenant) = tenant.as_ref().filter(|_| query.after.is_none() && disk_count == 0) {
+        daemon.run_query(daemon.engine.tenants.get_tenant(tenant)).await?;
+    }
     Ok(Json(TotalUsage {
         disk_count,
         size,

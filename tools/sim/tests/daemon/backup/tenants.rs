@@ -3,6 +3,7 @@
 use tokio::time::sleep;
 use wakedisk_api::{BackupRestoreRequest, CreateRequest, ErrorKind, ForkRequest, TenantState};
 use wakedisk_block::BLOCK_BYTES;
+use wakedisk_host::TokenTable;
 use wakedisk_test_support::MemoryStore;
 
 use super::{HOUR, Options, Pair};
@@ -113,4 +114,20 @@ async fn loss_of_the_sources_key_leaves_the_backup_usable() {
     sleep(2 * HOUR).await;
     pair.try_run_backup().await;
     pair.assert_points("acme", &[&content]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn quota_of_the_target_counts_restored_disks_and_no_replica() {
+    let pair = start_pair().await;
+    let token_file = r#"[{"name": "acme", "token": "secret", "scope": "tenant=acme", "quota": {"disks": 1}}]"#;
+    pair.target().daemon.set_quotas(TokenTable::parse(token_file).unwrap().get_quotas());
+    pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    // The restore counts the disks again.
+    sleep(HOUR).await;
+
+    let target = &pair.target().client;
+    target.restore_backup("acme", &BackupRestoreRequest::default()).await.unwrap();
+    let request = BackupRestoreRequest { new_name: Some("second".to_owned()), ..Default::default() };
+    assert_eq!(target.restore_backup("acme", &request).await.unwrap_err().kind, ErrorKind::QuotaExceeded);
 }
