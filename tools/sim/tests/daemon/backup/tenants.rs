@@ -119,7 +119,8 @@ async fn loss_of_the_sources_key_leaves_the_backup_usable() {
 #[tokio::test(start_paused = true)]
 async fn quota_of_the_target_counts_restored_disks_and_no_replica() {
     let pair = start_pair().await;
-    let token_file = r#"[{"name": "acme", "token": "secret", "scope": "tenant=acme", "quota": {"disks": 1}}]"#;
+    let token_file = r#"[{"name": "hosts", "token": "token", "scope": "host"},
+        {"name": "acme", "token": "secret", "scope": "tenant=acme", "quota": {"disks": 1}}]"#;
     pair.target().daemon.set_quotas(TokenTable::parse(token_file).unwrap().get_quotas());
     pair.create_tenant_disk("acme", false).await;
     pair.run_backup().await;
