@@ -16,6 +16,8 @@ pub enum Rule {
     ReportMissingKey,
     /// A restore or a discard of a held disk first loads its key.
     DiscardOnlyWithKey,
+    /// A restore of a held disk first tries a repair, since a tenant's record that loads may lack the key of the flush.
+    RepairBeforeRestore,
     /// The takeovers of a host use the keys of its open disks, whatever the key store says.
     RecoverWithHeldKeys,
 }
@@ -38,6 +40,8 @@ enum Discard {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct State {
     is_key_missing: bool,
+    /// The tenant's record loads, but is older than the key. Implies `is_key_missing`.
+    is_record_outdated: bool,
     is_log_unreadable: bool,
     was_log_unreadable: bool,
     is_recovered: bool,
@@ -45,7 +49,7 @@ pub struct State {
     is_released: bool,
     has_flush: bool,
     discard: Discard,
-    /// A restore has asked for other content, and had the key.
+    /// A restore has asked for other content, and no missing key was the only obstacle to a replay.
     is_replaced: bool,
     is_guest_failed: bool,
 }
@@ -54,6 +58,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     LoseOrRestoreKey,
+    RestoreOutdatedRecord,
     LoseOrRestoreLog,
     TakeOver,
     Wake,
@@ -78,16 +83,21 @@ impl Model for MissingKeyModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([LoseOrRestoreKey, LoseOrRestoreLog, TakeOver, Wake, Reattach, Restore, AdvanceDiscard]);
+        actions.extend([LoseOrRestoreKey, RestoreOutdatedRecord, LoseOrRestoreLog]);
+        actions.extend([TakeOver, Wake, Reattach, Restore, AdvanceDiscard]);
     }
 
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
         let mut state = *previous_state;
         let (is_listed, can_replay) =
             (state.is_recovered && !state.is_released, !state.is_key_missing && !state.is_log_unreadable);
-        let may_discard = !state.is_key_missing || !self.has_rule(Rule::DiscardOnlyWithKey);
+        let may_discard = !state.is_key_missing || state.is_record_outdated || !self.has_rule(Rule::DiscardOnlyWithKey);
+        // A repair that cannot read the flush does not learn which key it needs.
+        let does_repair_lack_key = state.is_record_outdated && !state.is_log_unreadable;
+        let may_restore = may_discard && !(does_repair_lack_key && self.has_rule(Rule::RepairBeforeRestore));
         match (action, state.discard) {
-            (Action::LoseOrRestoreKey, _) => state.is_key_missing ^= true,
+            (Action::LoseOrRestoreKey, _) => (state.is_key_missing, state.is_record_outdated) = (!state.is_key_missing, false),
+            (Action::RestoreOutdatedRecord, _) => (state.is_key_missing, state.is_record_outdated) = (true, true),
             (Action::LoseOrRestoreLog, _) => {
                 (state.is_log_unreadable, state.was_log_unreadable) = (!state.is_log_unreadable, true)
             }
@@ -102,13 +112,14 @@ impl Model for MissingKeyModel {
                     false => state.is_guest_failed = true,
                 }
             }
-            (Action::Restore, _) if is_listed && may_discard => {
-                (state.is_released, state.is_replaced) = (true, !state.is_key_missing)
+            (Action::Restore, _) if is_listed && may_restore => {
+                let is_damaged = state.is_record_outdated && state.is_log_unreadable;
+                (state.is_released, state.is_replaced) = (true, !state.is_key_missing || is_damaged)
             }
             (Action::AdvanceDiscard, Discard::Idle) if is_listed && may_discard => state.discard = Discard::KeyChecked,
             (Action::AdvanceDiscard, Discard::KeyChecked) if is_listed => {
                 (state.is_released, state.has_flush) = (can_replay, can_replay);
-                let is_reported = state.is_key_missing && self.has_rule(Rule::ReportMissingKey);
+                let is_reported = (does_repair_lack_key || state.is_key_missing && !state.is_record_outdated) && self.has_rule(Rule::ReportMissingKey);
                 state.discard = if can_replay || is_reported { Discard::Idle } else { Discard::RepairFailed };
             }
             (Action::AdvanceDiscard, Discard::RepairFailed) if is_listed => state.is_released = true,

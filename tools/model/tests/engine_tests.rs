@@ -360,6 +360,7 @@ fn maps_each_rule_of_encryption_to_an_engine_test() {
         HoldDiskWithoutKey: "tenants::missing_keys::takeover_holds_only_the_disk_without_a_key_and_loses_nothing",
         ReportMissingKey: "tenants::missing_keys::record_that_lacks_the_newest_key_justifies_no_discard",
         DiscardOnlyWithKey: "tenants::missing_keys::takeover_holds_only_the_disk_without_a_key_and_loses_nothing",
+        RepairBeforeRestore: "tenants::missing_keys::record_that_lacks_the_newest_key_justifies_no_discard",
         RecoverWithHeldKeys: "tenants::missing_keys::holder_recovers_its_own_log_without_the_key_store",
     }
 }

@@ -18,5 +18,6 @@ define_rule_tests! {
     requires_hold_disk_without_key: HoldDiskWithoutKey, CRASH, FLUSH_SURVIVES;
     requires_report_missing_key: ReportMissingKey, CRASH, FLUSH_SURVIVES;
     requires_discard_only_with_key: DiscardOnlyWithKey, CRASH, FLUSH_SURVIVES;
+    requires_repair_before_restore: RepairBeforeRestore, CRASH, FLUSH_SURVIVES;
     requires_recover_with_held_keys: RecoverWithHeldKeys, PAUSE, GUEST_SURVIVES;
 }

@@ -32,16 +32,31 @@ impl FrameSet {
     }
 }
 
-/// The damaged frames of one GET, in ascending order, with the error of the first.
-struct DamagedRange {
+/// The failed frames of one GET, in ascending order, with the error of the first.
+struct FailedRange {
     offsets: Vec<u32>,
     error: EngineError,
 }
 
 /// By the location of the first frame of each range.
-pub(super) struct DamagedFrames(BTreeMap<Location, DamagedRange>);
+#[derive(Default)]
+pub(super) struct FailedFrames(BTreeMap<Location, FailedRange>);
 
-impl DamagedFrames {
+/// The frames that could not be decoded, by cause.
+#[derive(Default)]
+pub(super) struct FrameFindings {
+    pub damaged: FailedFrames,
+    /// Their checksums are correct, and their keys are unavailable.
+    pub keyless: FailedFrames,
+}
+
+impl FailedFrames {
+    /// `failures` are those of one GET, in ascending order.
+    fn from_failures(failures: &[(Location, EngineError)]) -> Self {
+        let offsets = failures.iter().map(|(location, _)| location.offset).collect();
+        Self(failures.first().cloned().map(|(first, error)| (first, FailedRange { offsets, error })).into_iter().collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -50,16 +65,18 @@ impl DamagedFrames {
     pub fn find_error(&self, page: &ChangeSet) -> Option<EngineError> {
         page.fragments.iter().find_map(|(_, location, _)| {
             let (first, range) = self.0.range(..=location).next_back()?;
-            let is_damaged = first.pack == location.pack && range.offsets.binary_search(&location.offset).is_ok();
-            is_damaged.then(|| range.error.clone())
+            let has_failed = first.pack == location.pack && range.offsets.binary_search(&location.offset).is_ok();
+            has_failed.then(|| range.error.clone())
         })
     }
 }
 
-/// Without the frame's key, verifies only its checksum.
+/// Fails with [`EngineError::KeyUnavailable`] if the frame's checksum is correct, and `keys` lacks its key.
 fn verify_frame(keys: Option<&DiskKeys>, fragment: Fragment, entry: &[u8]) -> Result<()> {
     match keys {
-        None if get_section_key_id(entry).is_some() && fragment.location.is_entry_intact(entry) => Ok(()),
+        None if get_section_key_id(entry).is_some() && fragment.location.is_entry_intact(entry) => {
+            Err(EngineError::KeyUnavailable("the keys of the disk's tenant are not loaded".to_owned()))
+        }
         keys => decode_live_blocks(keys.unwrap_or(&DiskKeys::PLAINTEXT), fragment, entry).map(drop),
     }
 }
@@ -69,41 +86,43 @@ fn verify_entries(
     keys: Option<&DiskKeys>,
     frames: &[(Location, Masks)],
     entries: &[Result<Bytes>],
-) -> Option<(Location, DamagedRange)> {
-    let mut failures = frames.iter().zip(entries).filter_map(|(&(location, masks), entry)| {
+) -> FrameFindings {
+    let failures = frames.iter().zip(entries).filter_map(|(&(location, masks), entry)| {
         let result = verify_frame(keys, Fragment { location, masks }, entry.as_ref().ok()?);
         Some((location, result.err()?))
     });
-    let (first, error) = failures.next()?;
-    let offsets = [first.offset].into_iter().chain(failures.map(|(location, _)| location.offset)).collect();
-    Some((first, DamagedRange { offsets, error }))
+    let (keyless, damaged): (Vec<_>, Vec<_>) =
+        failures.partition(|(_, error)| matches!(error, EngineError::KeyUnavailable(_)));
+    FrameFindings { damaged: FailedFrames::from_failures(&damaged), keyless: FailedFrames::from_failures(&keyless) }
 }
 
 impl Checker<'_> {
     /// Adds the packs that are missing or truncated to `incomplete_packs`.
-    pub(super) async fn find_damaged_frames(
+    pub(super) async fn find_failed_frames(
         &self,
         keys: Option<&DiskKeys>,
         frames: FrameSet,
         incomplete_packs: &mut BTreeSet<PackId>,
-    ) -> DamagedFrames {
+    ) -> FrameFindings {
         let ranges = frames.0.into_iter().flat_map(|(pack, frames)| {
             let frames = frames.into_iter().map(|((offset, length), masks)| (Location { pack, offset, length }, masks));
             coalesce_ranges(frames.collect())
         });
         let checks = stream::iter(ranges).map(|range| self.verify_range(keys.cloned(), range));
-        let damaged = checks.buffer_unordered(MAX_CONCURRENT_READS).filter_map(|(damaged, incomplete_pack)| {
+        let (mut checks, mut findings) = (checks.buffer_unordered(MAX_CONCURRENT_READS).boxed(), FrameFindings::default());
+        while let Some((FrameFindings { damaged, keyless }, incomplete_pack)) = checks.next().await {
             incomplete_packs.extend(incomplete_pack);
-            std::future::ready(damaged)
-        });
-        DamagedFrames(damaged.boxed().collect().await)
+            findings.damaged.0.extend(damaged.0);
+            findings.keyless.0.extend(keyless.0);
+        }
+        findings
     }
 
     async fn verify_range(
         &self,
         keys: Option<DiskKeys>,
         frames: Vec<(Location, Masks)>,
-    ) -> (Option<(Location, DamagedRange)>, Option<PackId>) {
+    ) -> (FrameFindings, Option<PackId>) {
         let _read_permit = self.read_permits.acquire().await;
         let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(DATA_REQUESTER, &frames).await;
         let _decode_permit = self.decode_permits.acquire().await;

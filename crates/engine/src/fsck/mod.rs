@@ -273,7 +273,6 @@ impl Checker<'_> {
         let keys = self.fsck.packs.keys.load_disk_keys(head).await.ok();
         let mut report = FsckReport {
             disk_count: u64::from(head.state == DiskState::Live),
-            keyless_disk_count: u64::from(head.state == DiskState::Live && keys.is_none()),
             snapshot_count: head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).count() as u64,
             ..FsckReport::default()
         };
@@ -288,6 +287,8 @@ impl Checker<'_> {
         );
         let inventory = inventory.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
         let checks = &checks;
+        let is_keyless = keys.is_none() || checks.values().any(|check| check.has_keyless_frames);
+        report.keyless_disk_count = report.disk_count * u64::from(is_keyless);
         let current = check_manifest(&head.manifest, usage, checks, incomplete_packs);
         let current = current.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
         let mut all = current.clone();

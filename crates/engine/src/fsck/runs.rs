@@ -11,7 +11,7 @@ use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use wakedisk_format::{BLOCKS_PER_CHUNK, ChangeSet, DiskId, Location, PackId, RunLayout, RunRef};
 
-use super::frames::{FRAME_MEMORY_SIZE, FrameSet};
+use super::frames::{FRAME_MEMORY_SIZE, FrameFindings, FrameSet};
 use super::{Checker, PackListing, REQUESTER};
 use crate::error::{EngineError, Result};
 use crate::packs::index::{Run, iter_page_usage};
@@ -33,6 +33,8 @@ const DIRECTORY_MEMORY_FACTOR: u64 = 4;
 #[derive(Clone)]
 pub(super) struct RunCheck {
     pub result: Result<()>,
+    /// Only the checksums of some frames were verified, because their key is unavailable.
+    pub has_keyless_frames: bool,
     /// Missing or truncated packs. It can include some that only other runs reference.
     pub incomplete_packs: Arc<BTreeSet<PackId>>,
 }
@@ -88,6 +90,8 @@ struct RunGroup<'a> {
     runs: Vec<Run>,
     /// For each run, its first error, or the checksum of its usage page less those of the pages scanned so far.
     remainders: Vec<Result<u64>>,
+    /// The indices of the runs with frames whose key is unavailable.
+    keyless_runs: BTreeSet<usize>,
     incomplete_packs: BTreeSet<PackId>,
 }
 
@@ -149,11 +153,15 @@ impl RunGroup<'_> {
         (references.min_pack_sizes.into_iter().collect(), page_checksums)
     }
 
-    /// Verifies `frames`. If one is damaged, reads `batches` again to find the runs that reference it.
+    /// Verifies `frames`. If one fails, reads `batches` again to find the runs that reference it.
     async fn verify_frames(&mut self, frames: FrameSet, batches: &[&[ListedPage]]) {
-        let damaged = self.checker.find_damaged_frames(self.keys, frames, &mut self.incomplete_packs).await;
-        for batch in if damaged.is_empty() { &[] } else { batches } {
+        let FrameFindings { damaged, keyless } =
+            self.checker.find_failed_frames(self.keys, frames, &mut self.incomplete_packs).await;
+        for batch in if damaged.is_empty() && keyless.is_empty() { &[] } else { batches } {
             for (listed, page) in batch.iter().zip(self.load_pages(batch).await) {
+                if page.as_ref().is_ok_and(|page| keyless.find_error(page).is_some()) {
+                    self.keyless_runs.extend(&listed.run_indices);
+                }
                 if let Some(error) = page.map_or_else(Some, |page| damaged.find_error(&page)) {
                     self.record_page(listed, &Err(error));
                 }
@@ -219,8 +227,8 @@ impl Checker<'_> {
                 run_indices.entry((first_chunk, location)).or_default().push(index);
             }
         }
-        let (mut group, mut unchecked_pages) =
-            (RunGroup { checker: self, keys, runs, remainders, incomplete_packs: BTreeSet::new() }, Vec::new());
+        let (keyless_runs, incomplete_packs, mut unchecked_pages) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let mut group = RunGroup { checker: self, keys, runs, remainders, keyless_runs, incomplete_packs };
         for ((_, location), run_indices) in run_indices {
             let page = ListedPage { location, run_indices };
             match self.intact_pages.lock().get(&location) {
@@ -232,7 +240,7 @@ impl Checker<'_> {
         let inventory = listing.clone().await.unwrap_or_default();
         group.incomplete_packs.extend(self.find_incomplete_packs(disk_id, &inventory, &min_pack_sizes).await);
         let incomplete_packs = Arc::new(group.incomplete_packs);
-        if incomplete_packs.is_empty() && group.remainders.iter().all(Result::is_ok) {
+        if incomplete_packs.is_empty() && group.keyless_runs.is_empty() && group.remainders.iter().all(Result::is_ok) {
             let mut intact_pages = self.intact_pages.lock();
             page_checksums.into_iter().for_each(|(location, checksum)| intact_pages.insert(location, checksum));
         }
@@ -241,8 +249,12 @@ impl Checker<'_> {
             0 => Ok(()),
             _ => Err(EngineError::Damaged("the usage page disagrees with the pages of its run".to_owned())),
         };
-        let results = group.remainders.into_iter().map(|remainder| remainder.and_then(check_remainder));
-        results.map(|result| RunCheck { result, incomplete_packs: incomplete_packs.clone() }).collect()
+        let build_check = |(index, remainder): (usize, Result<u64>)| RunCheck {
+            result: remainder.and_then(check_remainder),
+            has_keyless_frames: group.keyless_runs.contains(&index),
+            incomplete_packs: incomplete_packs.clone(),
+        };
+        group.remainders.into_iter().enumerate().map(build_check).collect()
     }
 
     /// Loads the directory of `run`, and returns the checksum of its usage page.

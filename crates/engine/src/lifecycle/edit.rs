@@ -164,16 +164,15 @@ impl DiskManager {
 
     /// Like [`Self::ensure_released`]. An edit that needs no record still leaves it to the operator to abandon their log.
     async fn release_for_edit(&self, name: &DiskName, options: ReleaseOptions) -> Result<StoredHead> {
-        let error = match self.ensure_released(name, options).await {
-            Err(error) if options.damage_policy == DamagePolicy::Ignore && error.is_log_unreadable() => error,
-            // Rule `DiscardOnlyWithKey`.
-            Ok(stored)
-                if options.damage_policy == DamagePolicy::Ignore
-                    && !options.is_purge
-                    && stored.head.holder.is_some() =>
-            {
-                return self.packs.keys.load_disk_keys(&stored.head).await.map(|_| stored);
+        let is_discard = options.damage_policy == DamagePolicy::Ignore;
+        let result = match self.ensure_released(name, options).await {
+            Ok(stored) if is_discard && !options.is_purge => {
+                self.recoverer.check_record_keys(&stored).await.map(|()| stored)
             }
+            result => result,
+        };
+        let error = match result {
+            Err(error) if is_discard && error.is_log_unreadable() => error,
             result => return result,
         };
         // The head itself may be what is damaged, and healing an inconsistent store loses nothing.

@@ -14,7 +14,7 @@ use super::attempt::{EarlyReads, release_disks};
 use super::progress::{Phase, Takeover};
 use super::replay::wait_for_boot_time;
 use super::{Goal, Recoverer, TakeoverRequest};
-use crate::bucket::{SlotId, StoredDescriptor};
+use crate::bucket::{SlotId, StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::{is_held_by, recover_disk};
@@ -90,6 +90,22 @@ impl Recoverer {
         let takeover = self.start_new_takeover(log_id, Goal::Repair).await;
         let result = takeover.wait_for_result().await;
         takeover.check_disk_keys(key).and(result).map(drop)
+    }
+
+    /// Rules `DiscardOnlyWithKey` and `RepairBeforeRestore`: fails if a missing key may be why a `Recovered` log still holds
+    /// `stored`. Only a replay shows whether the tenant's record has the keys of the disk's records. It may release the disk.
+    pub async fn check_record_keys(self: &Arc<Self>, stored: &StoredHead) -> Result<()> {
+        let (Some(holder), Some(_)) = (&stored.head.holder, &stored.head.tenant) else { return Ok(()) };
+        let _held_keys = self.packs.keys.load_disk_keys(&stored.head).await?;
+        let descriptor = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?.descriptor;
+        if !descriptor.is_listed_as_damaged(&stored.key) {
+            return Ok(());
+        }
+        match run_until_request_end(self.repair_disk(holder.log_id, &stored.key)).await? {
+            Err(EngineError::Damaged(_)) => Ok(()),
+            Err(EngineError::LogUnavailable(_)) if descriptor.is_abandoned => Ok(()),
+            result => result,
+        }
     }
 
     async fn start_new_takeover(self: &Arc<Self>, log_id: LogId, goal: Goal) -> Arc<Takeover> {

@@ -65,7 +65,9 @@ async fn changed_frame_with_a_correct_checksum_is_an_io_error() {
         sleep_seconds(5).await;
         cluster.store.set_object(&key, Some(pack.into()));
         assert!(matches!(disk.read(0, BLOCK_SIZE).await, Err(BlockError::Io(_))), "index={index}");
-        assert_eq!(host.check_disks().await.problems.len(), 1, "index={index}");
+        // Another key id cannot be told from the key of a later rotation.
+        let (report, expected_counts) = (host.check_disks().await, if index == 3 { (0, 1) } else { (1, 0) });
+        assert_eq!((report.problems.len(), report.keyless_disk_count), expected_counts, "index={index}");
     }
     cluster.store.set_object(&key, Some(original));
     image.assert_equal(&disk).await;

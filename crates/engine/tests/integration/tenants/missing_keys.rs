@@ -8,7 +8,9 @@ use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, MemoryStore, Method};
 
 use super::{LogKind, assert_key_unavailable, create_cluster, flush_blocks};
+use crate::commit_log::damage_records;
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+use crate::stored_objects::flip_stored_bit;
 
 const RECORD_KEY: &str = "tenants/acme";
 
@@ -51,6 +53,7 @@ async fn assert_commands_refuse(host: &Host, expected_text: &str) {
     assert_key_unavailable(engine.accept_checkpoint(name, true).await, expected_text);
     assert_key_unavailable(engine.end_attachment(name, None, true).await, expected_text);
     assert_key_unavailable(engine.soft_delete_disk(name).await, expected_text);
+    assert_key_unavailable(engine.restore_snapshot(name, &parse_name("empty")).await, expected_text);
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +81,6 @@ async fn takeover_holds_only_the_disk_without_a_key_and_loses_nothing() {
             image.assert_equal(&host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap()).await;
         }
         assert_commands_refuse(&host, expected_text).await;
-        assert_key_unavailable(host.engine.restore_snapshot(&name, &parse_name("empty")).await, expected_text);
         let takeover = host.engine.get_disk_and_takeover(&name).await.unwrap().1;
         assert!(matches!(takeover, Some(TakeoverState::KeyUnavailable(_))), "takeover={takeover:?}");
         sleep_seconds(400).await;
@@ -99,6 +101,7 @@ async fn record_that_lacks_the_newest_key_justifies_no_discard() {
         let (cluster, mut image) = (kind.create_cluster(), Image::default());
         let holder = kind.start_host(&cluster).await;
         let disk = holder.wake_tenant_disk("acme").await;
+        holder.create_snapshot("acme", "empty").await;
         let old_record = cluster.key_store.get_object(RECORD_KEY);
         holder.engine.tenants.rotate_key(&parse_name("acme")).await.unwrap();
         flush_blocks(&mut image, &disk, 0..8).await;
@@ -113,6 +116,69 @@ async fn record_that_lacks_the_newest_key_justifies_no_discard() {
         sleep_seconds(3).await;
         image.assert_equal(&*host.wake_disk("acme").await).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_predate_a_rotation_justify_no_restore_while_the_key_store_is_down() {
+    for kind in LogKind::ALL {
+        let (cluster, mut image, name) = (kind.create_cluster(), Image::default(), parse_name("acme"));
+        let (holder, host) = (kind.start_host(&cluster).await, kind.start_host(&cluster).await);
+        host.wake_tenant_disk("acme").await;
+        host.create_snapshot("acme", "empty").await;
+        host.sleep_disk("acme").await;
+        host.key_connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        holder.engine.tenants.rotate_key(&name).await.unwrap();
+        flush_blocks(&mut image, &*holder.wake_disk("acme").await, 0..8).await;
+        holder.process.crash();
+        sleep_seconds(100).await;
+
+        assert_commands_refuse(&host, "record in the key store lacks").await;
+        host.key_connection.clear_interceptor();
+        sleep_seconds(3).await;
+        image.assert_equal(&*host.wake_disk("acme").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_discards_a_damaged_log_of_a_tenant_whose_keys_are_complete() {
+    let (cluster, name) = (create_cluster(), parse_name("acme"));
+    let holder = cluster.start_host().await;
+    let disk = holder.wake_tenant_disk("acme").await;
+    holder.create_snapshot("acme", "empty").await;
+    flush_blocks(&mut Image::default(), &disk, 0..8).await;
+    sleep_seconds(1).await;
+    holder.process.crash();
+    damage_records(&cluster, "acme");
+
+    let host = cluster.start_host().await;
+    sleep_seconds(100).await;
+    let result = host.engine.wake_disk(&name, WakeMode::Force).await.map(drop);
+    assert!(matches!(result, Err(EngineError::Damaged(_))), "result={result:?}");
+    host.engine.restore_snapshot(&name, &parse_name("empty")).await.unwrap();
+    cluster.assert_content("acme", &Image::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_counts_frames_of_a_newer_key_as_keyless_and_still_finds_damage() {
+    let cluster = create_cluster();
+    let writer = cluster.start_host().await;
+    writer.wake_tenant_disk("acme").await;
+    let image = writer.update_disk("acme", &Image::default(), 0..64).await;
+    writer.create_tenant_disk("unchanged", Some("acme")).await.unwrap();
+    writer.update_disk("unchanged", &Image::default(), 0..64).await;
+    let (old_record, old_packs) = (cluster.key_store.get_object(RECORD_KEY), cluster.store.list_keys("packs/"));
+    writer.engine.tenants.rotate_key(&parse_name("acme")).await.unwrap();
+    writer.update_disk("acme", &image, 64..128).await;
+    cluster.key_store.set_object(RECORD_KEY, old_record);
+
+    let host = cluster.start_host().await;
+    let report = host.check_disks().await;
+    assert_eq!((report.problems, report.keyless_disk_count), (Vec::new(), 1));
+    for key in cluster.store.list_keys("packs/").iter().filter(|key| !old_packs.contains(key)) {
+        flip_stored_bit(&cluster.store, key, 40);
+    }
+    let problems = host.check_disks().await.problems;
+    assert!(matches!(&problems[..], [problem] if problem.contains("is damaged")), "problems={problems:?}");
 }
 
 #[tokio::test(start_paused = true)]
