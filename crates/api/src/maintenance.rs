@@ -65,7 +65,10 @@ pub struct FsckRequest {
     /// the data of their forks. Fails with `conflict` if a disk may need one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub release_pins: Vec<String>,
-    /// Writes the missing entries of the indexes that listings use, instead of reporting them.
+    /// Also lists every name that was ever used, which finds the empty disks that the indexes lack.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub all_names: bool,
+    /// Writes the missing entries of the indexes that listings use, instead of reporting them. Implies `all_names`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repair_index: bool,
     /// Only for requests between hosts: the range of names to check.

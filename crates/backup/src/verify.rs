@@ -94,7 +94,7 @@ async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> 
         }
     }
     let (options, report) = (
-        FsckOptions { name: Some(replica.clone()), is_data_verified: true, is_index_repaired: false },
+        FsckOptions { name: Some(replica.clone()), is_data_verified: true, ..FsckOptions::default() },
         Mutex::default(),
     );
     allow_absent(worker.engine.check_disks(&options, &report).await)?;

@@ -1,7 +1,7 @@
 //! GC's queue of work, its clock and the progress of its audit. Times are milliseconds on that clock.
 
 use crate::keys::LabelEntry;
-use crate::{DiskId, DiskKey, LogId, PinId};
+use crate::{DiskId, DiskKey, LogId, PinId, TenantName};
 
 pub const GC_CLOCK_KEY: &str = "gc/clock";
 pub const GC_AUDIT_KEY: &str = "gc/audit";
@@ -39,6 +39,8 @@ pub struct GcEntry {
     pub recovered_log: Option<LogId>,
     /// Entries of one head, to be removed if no version of it can need them.
     pub label_entries: Vec<LabelEntry>,
+    /// If set, the entry stands only for the entry of `key` in this tenant's index, which a final tombstone does not name.
+    pub tenant: Option<TenantName>,
     pub timers: Vec<GcTimer>,
     /// The examinations in a row that have failed or were preempted.
     pub failure_count: u32,

@@ -5,7 +5,9 @@
 
 mod index;
 
-pub use self::index::{HOLDER_ENTRIES_PREFIX, HolderEntry, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry, TenantIndex};
+pub use self::index::{
+    HOLDER_ENTRIES_PREFIX, HolderEntry, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry, TENANT_ENTRIES_PREFIX, TenantIndex,
+};
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
 pub const BUCKET_FORMAT_KEY: &str = "cluster/format";

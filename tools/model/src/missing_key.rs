@@ -96,7 +96,9 @@ impl Model for MissingKeyModel {
         let does_repair_lack_key = state.is_record_outdated && !state.is_log_unreadable;
         let may_restore = may_discard && !(does_repair_lack_key && self.has_rule(Rule::RepairBeforeRestore));
         match (action, state.discard) {
-            (Action::LoseOrRestoreKey, _) => (state.is_key_missing, state.is_record_outdated) = (!state.is_key_missing, false),
+            (Action::LoseOrRestoreKey, _) => {
+                (state.is_key_missing, state.is_record_outdated) = (!state.is_key_missing, false)
+            }
             (Action::RestoreOutdatedRecord, _) => (state.is_key_missing, state.is_record_outdated) = (true, true),
             (Action::LoseOrRestoreLog, _) => {
                 (state.is_log_unreadable, state.was_log_unreadable) = (!state.is_log_unreadable, true)
@@ -119,7 +121,8 @@ impl Model for MissingKeyModel {
             (Action::AdvanceDiscard, Discard::Idle) if is_listed && may_discard => state.discard = Discard::KeyChecked,
             (Action::AdvanceDiscard, Discard::KeyChecked) if is_listed => {
                 (state.is_released, state.has_flush) = (can_replay, can_replay);
-                let is_reported = (does_repair_lack_key || state.is_key_missing && !state.is_record_outdated) && self.has_rule(Rule::ReportMissingKey);
+                let is_reported = (does_repair_lack_key || state.is_key_missing && !state.is_record_outdated)
+                    && self.has_rule(Rule::ReportMissingKey);
                 state.discard = if can_replay || is_reported { Discard::Idle } else { Discard::RepairFailed };
             }
             (Action::AdvanceDiscard, Discard::RepairFailed) if is_listed => state.is_released = true,

@@ -312,7 +312,12 @@ pub async fn check_disks(engine: &Engine) -> anyhow::Result<FsckReport> {
 /// Fails for each problem that `is_expected` refuses.
 pub async fn check_disks_except(engine: &Engine, is_expected: impl Fn(&str) -> bool) -> anyhow::Result<FsckReport> {
     let report = Mutex::default();
-    engine.check_disks(&FsckOptions { name: None, is_data_verified: true, is_index_repaired: false }, &report).await?;
+    engine
+        .check_disks(
+            &FsckOptions { is_data_verified: true, are_all_names_listed: true, ..FsckOptions::default() },
+            &report,
+        )
+        .await?;
     let report = report.into_inner();
     ensure!(report.problems.iter().all(|problem| is_expected(problem)), "fsck failed: {:?}", report.problems);
     Ok(report)

@@ -26,6 +26,8 @@ pub(crate) struct ListedHead {
     pub is_final_tombstone: bool,
     /// Set for every live head of version 5, and in a finalized bucket for no deleted head.
     pub is_live: bool,
+    /// The same response shows that the name has no later incarnation.
+    pub is_newest: bool,
 }
 
 /// A position in the listing of all heads. The default is its start.
@@ -52,16 +54,20 @@ impl HeadCursor {
     fn advance(self, page: ListPage) -> (Vec<ListedHead>, Option<Self>) {
         let Self { name_prefix, last_key, mut marker_keys, expected_keys, resumed_name } = self;
         let last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
-        let mut heads = Vec::new();
+        let mut heads = Vec::<ListedHead>::new();
         for ListedObject { key: object_key, size, etag, .. } in page.objects {
             if let Some(key) = keys::parse_head_key(&object_key) {
                 let is_final_tombstone = [FORMAT_1_FINAL_TOMBSTONE_SIZE, Head::FINAL_TOMBSTONE_SIZE].contains(&size)
                     || marker_keys.remove(&keys::format_final_marker_key(&key, &etag.0));
+                if let Some(previous) = heads.last_mut() {
+                    previous.is_newest = previous.key.name != key.name;
+                }
                 heads.push(ListedHead {
                     key,
                     etag,
                     is_final_tombstone,
                     is_live: !is_final_tombstone && Head::is_live_size(size),
+                    is_newest: false,
                 });
             } else if object_key.contains(keys::FINAL_MARKER_INFIX) {
                 marker_keys.insert(object_key);

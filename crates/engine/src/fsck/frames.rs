@@ -54,7 +54,14 @@ impl FailedFrames {
     /// `failures` are those of one GET, in ascending order.
     fn from_failures(failures: &[(Location, EngineError)]) -> Self {
         let offsets = failures.iter().map(|(location, _)| location.offset).collect();
-        Self(failures.first().cloned().map(|(first, error)| (first, FailedRange { offsets, error })).into_iter().collect())
+        Self(
+            failures
+                .first()
+                .cloned()
+                .map(|(first, error)| (first, FailedRange { offsets, error }))
+                .into_iter()
+                .collect(),
+        )
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,11 +89,7 @@ fn verify_frame(keys: Option<&DiskKeys>, fragment: Fragment, entry: &[u8]) -> Re
 }
 
 /// Decompresses one frame at a time. Skips the `entries` that are missing.
-fn verify_entries(
-    keys: Option<&DiskKeys>,
-    frames: &[(Location, Masks)],
-    entries: &[Result<Bytes>],
-) -> FrameFindings {
+fn verify_entries(keys: Option<&DiskKeys>, frames: &[(Location, Masks)], entries: &[Result<Bytes>]) -> FrameFindings {
     let failures = frames.iter().zip(entries).filter_map(|(&(location, masks), entry)| {
         let result = verify_frame(keys, Fragment { location, masks }, entry.as_ref().ok()?);
         Some((location, result.err()?))
@@ -109,7 +112,8 @@ impl Checker<'_> {
             coalesce_ranges(frames.collect())
         });
         let checks = stream::iter(ranges).map(|range| self.verify_range(keys.cloned(), range));
-        let (mut checks, mut findings) = (checks.buffer_unordered(MAX_CONCURRENT_READS).boxed(), FrameFindings::default());
+        let (mut checks, mut findings) =
+            (checks.buffer_unordered(MAX_CONCURRENT_READS).boxed(), FrameFindings::default());
         while let Some((FrameFindings { damaged, keyless }, incomplete_pack)) = checks.next().await {
             incomplete_packs.extend(incomplete_pack);
             findings.damaged.0.extend(damaged.0);

@@ -1,6 +1,8 @@
-//! Lists the incarnations to check. The heads themselves decide, since the indexes are being checked too.
+//! Lists the incarnations to check.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{DiskKey, DiskName, DiskState};
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
@@ -8,16 +10,32 @@ use crate::bucket::{AuditedKey, IndexPage, KeyRange};
 use crate::error::{EngineError, Result};
 
 impl Fsck {
-    /// Returns the incarnations in the first page of `range`, except final tombstones, and that page.
-    pub(super) async fn list_checked_page(&self, range: &KeyRange) -> (Vec<AuditedKey>, IndexPage) {
-        let (mut rows, page) = self.index.list_audit_page(REQUESTER, range).await;
-        // The page may end between two incarnations.
-        if let Some(last) = rows.last_mut().filter(|last| last.is_unfinished && page.next_after.is_some()) {
-            let next_key = DiskKey { incarnation: last.key.incarnation.wrapping_add(1), ..last.key.clone() };
-            last.next_key = self.heads.read_head(REQUESTER, &next_key).await.transpose().map(|_| next_key);
+    /// Returns the incarnations in the first page of `range`, except final tombstones, and that page. Unless
+    /// `are_all_names_listed`, they are those of the indexes, and purged names add at most one request for each.
+    pub(super) async fn list_checked_page(
+        &self,
+        range: &KeyRange,
+        are_all_names_listed: bool,
+    ) -> (Vec<AuditedKey>, IndexPage) {
+        let (mut rows, page) = self.index.list_audit_page(REQUESTER, range, are_all_names_listed).await;
+        if !are_all_names_listed {
+            let is_live = |row: &AuditedKey| row.listed_indexes.contains(&IndexKind::Live);
+            let live_keys = Vec::from_iter(rows.iter().filter(|row| is_live(row)).map(|row| &row.key));
+            let listed = self.heads.list_selected_heads(REQUESTER, &live_keys).await;
+            let may_have_next =
+                |row: &&mut AuditedKey| is_live(row) && listed.get(&row.key).is_none_or(|head| !head.is_newest);
+            join_all(rows.iter_mut().filter(may_have_next).map(|row| self.read_next_key(row))).await;
+        } else if let Some(last) = rows.last_mut().filter(|last| last.is_unfinished && page.next_after.is_some()) {
+            // The page may end between two incarnations.
+            self.read_next_key(last).await;
         }
         rows.retain(AuditedKey::needs_read);
         (rows, page)
+    }
+
+    async fn read_next_key(&self, row: &mut AuditedKey) {
+        let next_key = DiskKey { incarnation: row.key.incarnation.wrapping_add(1), ..row.key.clone() };
+        row.next_key = self.heads.read_head(REQUESTER, &next_key).boxed().await.transpose().map(|_| next_key);
     }
 
     /// Fails if `name` has no live incarnation.

@@ -14,7 +14,7 @@ use wakedisk_store::MAX_KEYS_PER_REQUEST;
 use super::parts::{CONCURRENT_PAGE_COUNT, hash_key};
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
 use crate::bucket::{HeadStore, IndexPage, KeyRange, PinStore, StoredHead, has_confirmed_packs, scan_pages};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::protocol::soft_deletion::is_replacement_tombstone;
 
 pub(super) const PACKS_PREFIX: &str = "packs/";
@@ -89,8 +89,9 @@ impl Fsck {
         stream::iter(prefixes).map(&list_pins).buffered(CONCURRENT_PAGE_COUNT).concat().await
     }
 
-    /// Returns those of `pins` that GC keeps although they lead to no head of their owner, each with its body.
-    async fn select_dangling_pins(&self, pins: Vec<PinId>) -> Vec<(PinId, Pin)> {
+    /// Returns those of `pins` that GC keeps although they lead to no head of their owner, each with its body. Adds the
+    /// heads that it finds to `found_keys`.
+    async fn select_dangling_pins(&self, pins: Vec<PinId>, found_keys: &Mutex<Vec<DiskKey>>) -> Vec<(PinId, Pin)> {
         // A host of release 0.4.0 may be about to create the head of a pending pin.
         let are_pending_pins_reported = self.gate.is_finalized().await.unwrap_or(true);
         let select_pin = |pin: PinId| async move {
@@ -98,7 +99,9 @@ impl Fsck {
             let key = body.get_fork_key()?;
             let is_dangling = match self.heads.read_head(REQUESTER, key).await.ok()? {
                 Some(stored) if stored.head.id == pin.owner_id => {
-                    self.heads.follow_destinations(REQUESTER, stored).await.ok()?.head.state == DiskState::Moved
+                    let StoredHead { key, head, .. } = self.heads.follow_destinations(REQUESTER, stored).await.ok()?;
+                    found_keys.lock().push(key);
+                    head.state == DiskState::Moved
                 }
                 Some(stored) if is_replacement_tombstone(&stored.head) => true,
                 _ => are_pending_pins_reported || !body.is_pending(),
@@ -109,20 +112,29 @@ impl Fsck {
     }
 
     /// Returns a problem for the packs and the pin of each disk that has no head. The heads with `checked_ids` and
-    /// `key_hashes` have been read. The pins of `lost_successor_ids` have been reported.
+    /// `key_hashes` have been read. The pins of `lost_successor_ids` have been reported. Adds the heads of the other
+    /// owners, which may lack their entries, to `found_keys`.
     pub(super) async fn find_lost_heads(
         &self,
         checked_ids: &BTreeSet<DiskId>,
         key_hashes: &BTreeSet<u64>,
         lost_successor_ids: &BTreeSet<DiskId>,
+        found_keys: &Mutex<Vec<DiskKey>>,
     ) -> Vec<String> {
         let is_known = |disk_id| checked_ids.contains(&disk_id) || lost_successor_ids.contains(&disk_id);
-        let pins = self.select_dangling_pins(self.list_unknown_pins(is_known, checked_ids.len()).await).await;
+        let pins =
+            self.select_dangling_pins(self.list_unknown_pins(is_known, checked_ids.len()).await, found_keys).await;
         let unknown_ids = self.list_unknown_ids(PACKS_PREFIX, checked_ids).await;
         let mut unknown_ids = self.skip_new_disks(unknown_ids, key_hashes).await;
         unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));
+        let unknown_ids = Mutex::new(unknown_ids);
+        let mut unreadable_heads = self.search_heads(&unknown_ids, found_keys).await;
         // An unreadable head may own the packs, and is a problem itself.
-        let Ok(unknown_ids) = self.retain_ids_without_head(unknown_ids).await else { return Vec::new() };
+        if !unreadable_heads.is_empty() {
+            unreadable_heads.retain(|(key, _)| !key_hashes.contains(&hash_key(key)));
+            return unreadable_heads.iter().map(|(key, error)| format!("disk {}: {error}", key.name)).collect();
+        }
+        let unknown_ids = unknown_ids.into_inner();
         let lost_pins = pins.into_iter().filter(|(pin, _)| unknown_ids.contains(&pin.owner_id));
         let describe_pin = |(pin, body): (PinId, Pin)| {
             let (pin_key, head_key) = (PinStore::format_key(pin), HeadStore::format_key(body.get_fork_key()?));
@@ -185,34 +197,37 @@ impl Fsck {
     /// Returns those of `disk_ids` that no head has, except redirects. Fails if a head is unreadable.
     pub(super) async fn retain_ids_without_head(&self, disk_ids: BTreeSet<DiskId>) -> Result<BTreeSet<DiskId>> {
         let disk_ids = Mutex::new(disk_ids);
-        self.search_heads(&disk_ids, &Mutex::default()).await.map(|()| disk_ids.into_inner())
+        let unreadable_head = self.search_heads(&disk_ids, &Mutex::default()).await.pop();
+        unreadable_head.map_or(Ok(disk_ids.into_inner()), |(_, error)| Err(error))
     }
 
-    /// Reads heads, final tombstones too, until it has found all of `disk_ids`. Moves each from there to `found_keys`. Fails
-    /// at the end if a head was unreadable.
+    /// Reads heads, final tombstones too, until it has found all of `disk_ids`. Moves each from there to `found_keys`. Returns
+    /// the heads that were unreadable.
     pub(super) async fn search_heads(
         &self,
         disk_ids: &Mutex<BTreeSet<DiskId>>,
         found_keys: &Mutex<Vec<DiskKey>>,
-    ) -> Result<()> {
-        let result = Mutex::new(Ok(()));
+    ) -> Vec<(DiskKey, EngineError)> {
+        let unreadable_heads = Mutex::new(Vec::new());
         let read_heads = async |range: KeyRange| {
             if disk_ids.lock().is_empty() {
                 return Ok(IndexPage::default());
             }
             let (heads, next_after) = self.heads.list_range(REQUESTER, &range).await;
             let keys = Vec::from_iter(heads.into_iter().map(|listed| listed.key));
-            for head in join_all(keys.iter().map(|key| self.read_disk_id(key))).await {
+            for (listed_key, head) in keys.iter().zip(join_all(keys.iter().map(|key| self.read_disk_id(key))).await) {
                 match head {
                     Ok(Some((disk_id, key))) if disk_ids.lock().remove(&disk_id) => found_keys.lock().push(key),
                     Ok(_) => {}
-                    Err(error) => *result.lock() = Err(error),
+                    Err(error) => unreadable_heads.lock().push((listed_key.clone(), error)),
                 }
             }
             Ok(IndexPage { keys, next_after })
         };
-        scan_pages(KeyRange::default(), CONCURRENT_SEARCHED_PAGE_COUNT, &read_heads).await?;
-        result.into_inner()
+        scan_pages(KeyRange::default(), CONCURRENT_SEARCHED_PAGE_COUNT, &read_heads)
+            .await
+            .expect("read_heads never fails");
+        unreadable_heads.into_inner()
     }
 
     /// Returns the disk that has or had its head at `key`, and the key of that head.

@@ -58,7 +58,10 @@ pub struct FsckOptions {
     pub name: Option<DiskName>,
     /// Reads all data and verifies its checksums. Metadata is always verified.
     pub is_data_verified: bool,
-    /// Writes the missing entries of the indexes instead of reporting them.
+    /// Also lists the heads themselves, whose number grows with the purged names. Only that finds a head without an
+    /// entry, packs and a pin.
+    pub are_all_names_listed: bool,
+    /// Writes the missing entries of the indexes instead of reporting them. Implies `are_all_names_listed`.
     pub is_index_repaired: bool,
 }
 
@@ -164,7 +167,11 @@ impl Checker<'_> {
     async fn check_disk(&self, row: &AuditedKey) -> FsckReport {
         let AuditedKey { key, next_key, .. } = row;
         let check_head = async {
-            let stored = match self.fsck.heads.read_head(REQUESTER, key).await? {
+            let stored = self.fsck.heads.read_head(REQUESTER, key).await;
+            if stored != Ok(None) || row.is_unfinished {
+                self.findings.lock().add_key(key);
+            }
+            let stored = match stored? {
                 Some(stored) => stored,
                 None if row.is_unfinished => self.fsck.heads.read_existing_head(REQUESTER, key).await?,
                 None => {

@@ -47,9 +47,13 @@ pub(super) fn hash_key(key: &DiskKey) -> u64 {
 }
 
 impl FsckFindings {
+    /// The head at `key` exists, but may be unreadable.
+    pub(super) fn add_key(&mut self, key: &DiskKey) {
+        self.key_hashes.push(hash_key(key));
+    }
+
     pub(super) fn add_head(&mut self, StoredHead { key, head, .. }: &StoredHead) {
         self.disk_ids.extend((head.state != DiskState::Moved).then_some(head.id));
-        self.key_hashes.push(hash_key(key));
         self.successors.extend(head.successor.iter().map(|successor| (successor.key.clone(), successor.disk_id)));
         self.held_disks.extend(head.holder.iter().map(|holder| (holder.log_id, key.clone())));
     }
@@ -115,8 +119,10 @@ impl Fsck {
             let disk_report = checker.check_disk(row).boxed().await;
             report.lock().add_report(disk_report);
         };
+        let are_all_names_listed =
+            options.are_all_names_listed || options.is_index_repaired || !self.index.is_complete();
         let check_page = async |range: KeyRange| {
-            let (rows, page) = self.list_checked_page(&range).await;
+            let (rows, page) = self.list_checked_page(&range, are_all_names_listed).await;
             join_all(rows.iter().map(&check_row)).await;
             Ok(page)
         };
@@ -150,7 +156,10 @@ impl Fsck {
             let successors = findings.successors.into_iter().map(|(key, disk_id)| Successor { key, disk_id }).collect();
             let (lost_successor_ids, mut problems): (_, Vec<_>) =
                 self.find_lost_successors(successors, &checked_ids).await.into_iter().unzip();
-            problems.extend(self.find_lost_heads(&checked_ids, &key_hashes, &lost_successor_ids).await);
+            let unchecked_keys = Mutex::default();
+            problems
+                .extend(self.find_lost_heads(&checked_ids, &key_hashes, &lost_successor_ids, &unchecked_keys).await);
+            problems.extend(self.find_unindexed_heads(unchecked_keys.into_inner(), options).await);
             let named_keys = BTreeSet::from_iter(problems.iter().flat_map(|problem| problem.split([' ', ','])));
             let describe_loss = |key: &DiskKey| {
                 let (name, head_key) = (&key.name, HeadStore::format_key(key));
@@ -162,5 +171,17 @@ impl Fsck {
             add_problems([problems, losses].concat());
         }
         Ok(())
+    }
+
+    /// Returns a problem for each of `keys` that an index lacks. They own packs or pins, and no part has listed them.
+    async fn find_unindexed_heads(&self, keys: Vec<DiskKey>, options: &FsckOptions) -> Vec<String> {
+        let checker = Checker::new(self, options);
+        let check_key = async |key: DiskKey| {
+            let stored = self.heads.read_head(REQUESTER, &key).await.ok()??;
+            let row = AuditedKey { key, is_unfinished: true, listed_indexes: Vec::new(), next_key: None };
+            Some(format!("disk {}: {}", row.key.name, checker.check_entries(&row, &stored).await?))
+        };
+        let checks = stream::iter(BTreeSet::from_iter(keys)).map(&check_key).buffered(CONCURRENT_DISK_COUNT);
+        checks.filter_map(std::future::ready).collect().boxed().await
     }
 }

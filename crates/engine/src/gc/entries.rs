@@ -54,10 +54,15 @@ impl<'a> GcContext<'a> {
             let result = collector.index.remove_label_entries(self.get_requester(), &entry.label_entries).await;
             context.update_follow_up(|follow_up| follow_up.has_failed |= result.is_err());
         }
+        if let Some((tenant, key)) = entry.tenant.as_ref().zip(entry.key.as_ref()).filter(|_| !self.is_dry_run) {
+            self.charge_operations(2).await;
+            let result = collector.index.remove_tenant_entry(self.get_requester(), tenant, key).await;
+            context.update_follow_up(|follow_up| follow_up.has_failed |= result.is_err());
+        }
         if let Some(log_id) = entry.recovered_log {
             self.defer_unswapped_disks(log_id).await;
         }
-        let mut outcome = match entry.key.as_ref().filter(|_| entry.pin.is_none()) {
+        let mut outcome = match entry.key.as_ref().filter(|_| entry.pin.is_none() && entry.tenant.is_none()) {
             Some(key) => context.collect_disk(key, &entry, is_successor_followed).await,
             None => DiskOutcome::default(),
         };

@@ -79,8 +79,9 @@ impl Collector {
     /// Defers the entry that replaces `previous`, whose examination has left `follow_up`.
     pub(super) async fn defer_follow_up(&self, previous: &GcEntry, follow_up: FollowUp) {
         let pass_interval = self.config.gc.pass_interval;
-        let label_entries = previous.label_entries.clone();
-        let mut entry = GcEntry { key: previous.key.clone(), pin: previous.pin, label_entries, ..GcEntry::default() };
+        let (label_entries, tenant) = (previous.label_entries.clone(), previous.tenant.clone());
+        let mut entry =
+            GcEntry { key: previous.key.clone(), pin: previous.pin, label_entries, tenant, ..GcEntry::default() };
         let mut delays = Vec::from_iter(follow_up.is_pending.then_some(pass_interval));
         if follow_up.has_failed && previous.failure_count < MAX_FAILURE_COUNT {
             delays.push(pass_interval.saturating_mul(1 << previous.failure_count));

@@ -110,7 +110,7 @@ impl Collector {
 
 impl GcContext<'_> {
     /// Stands in for the polls where no host collects by itself, and the clock therefore stands still. A pass has just
-    /// examined every disk, so only the timers and the label entries matter.
+    /// examined every disk, so only the timers and the entries of labels and tenants matter.
     async fn process_all_batches(self, is_own: impl Fn(u64) -> bool) {
         let collector = self.collector;
         for key in collector.queue.list_all_batches().await.into_iter().filter(|key| is_own(key.nonce)) {
@@ -119,7 +119,9 @@ impl GcContext<'_> {
                 let entries = batch
                     .entries
                     .iter()
-                    .filter(|entry| !entry.timers.is_empty() || !entry.label_entries.is_empty())
+                    .filter(|entry| {
+                        !entry.timers.is_empty() || !entry.label_entries.is_empty() || entry.tenant.is_some()
+                    })
                     .cloned();
                 self.process_entries(stream::iter(Vec::from_iter(entries)).boxed()).await;
                 collector.finish_batches(vec![batch]).await;

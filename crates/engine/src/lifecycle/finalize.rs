@@ -62,7 +62,7 @@ impl Finalizer<'_> {
             self.migrate_disk(row).boxed().await
         };
         let migrate_page = async |range: KeyRange| {
-            let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range).await;
+            let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range, true).await;
             rows.retain(AuditedKey::needs_read);
             self.report.lock().disk_count += rows.len() as u64;
             try_join_all(rows.iter().map(&migrate_disk)).await?;

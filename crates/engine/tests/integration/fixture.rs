@@ -301,7 +301,10 @@ impl Host {
     pub async fn check_disks(&self) -> FsckReport {
         let report = Mutex::default();
         self.engine
-            .check_disks(&FsckOptions { name: None, is_data_verified: true, is_index_repaired: false }, &report)
+            .check_disks(
+                &FsckOptions { is_data_verified: true, are_all_names_listed: true, ..FsckOptions::default() },
+                &report,
+            )
             .await
             .unwrap();
         report.into_inner()

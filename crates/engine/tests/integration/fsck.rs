@@ -45,7 +45,7 @@ async fn names_each_missing_truncated_or_corrupted_object() {
         for (damaged, is_data_verified) in damages.into_iter().take(if key.starts_with("pins/") { 1 } else { 3 }) {
             cluster.store.set_object(&key, damaged);
             let (options, report) = (
-                FsckOptions { name: Some(parse_name("fork")), is_data_verified, is_index_repaired: false },
+                FsckOptions { name: Some(parse_name("fork")), is_data_verified, ..FsckOptions::default() },
                 Mutex::default(),
             );
             host.engine.check_disks(&options, &report).await.unwrap();
@@ -128,7 +128,7 @@ async fn start_flushing_host(cluster: &Cluster) -> (Host, Vec<String>) {
 
 async fn find_problems(host: &Host, name: &str, is_data_verified: bool) -> Vec<String> {
     let (options, report) =
-        (FsckOptions { name: Some(parse_name(name)), is_data_verified, is_index_repaired: false }, Mutex::default());
+        (FsckOptions { name: Some(parse_name(name)), is_data_verified, ..FsckOptions::default() }, Mutex::default());
     host.engine.check_disks(&options, &report).await.unwrap();
     report.into_inner().problems
 }

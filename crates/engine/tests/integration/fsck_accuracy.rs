@@ -57,7 +57,7 @@ async fn names_the_missing_pin_of_an_ancestor() {
         for name in [None, Some(parse_name("leaf"))] {
             let report = Mutex::default();
             host.engine
-                .check_disks(&FsckOptions { name, is_data_verified: false, is_index_repaired: false }, &report)
+                .check_disks(&FsckOptions { name, is_data_verified: false, ..FsckOptions::default() }, &report)
                 .await
                 .unwrap();
             let problems = report.into_inner().problems;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod encryption;
+mod index;
 mod missing_keys;
 
 use std::sync::Arc;

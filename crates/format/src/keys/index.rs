@@ -33,14 +33,24 @@ impl IndexKind {
     }
 }
 
+pub const TENANT_ENTRIES_PREFIX: &str = "owned/";
+/// Some stores do not list directories whose names have certain suffixes, so the suffix is fixed.
+const TENANT_SUFFIX: &str = ".disks/";
+
 /// The index of a tenant's heads that are live or soft-deleted, or are being imported.
 #[derive(Debug, Clone, Copy)]
 pub struct TenantIndex<'a>(pub &'a TenantName);
 
 impl TenantIndex<'_> {
-    /// Some stores do not list directories whose names have certain suffixes, so the suffix is fixed.
     pub fn get_prefix(self) -> String {
-        format!("owned/{}.disks/", self.0)
+        format!("{TENANT_ENTRIES_PREFIX}{}{TENANT_SUFFIX}", self.0)
+    }
+
+    /// Parses an entry of any tenant.
+    pub fn parse_key(key: &str) -> Option<(TenantName, DiskKey)> {
+        let tenant = key.strip_prefix(TENANT_ENTRIES_PREFIX)?.split_once(TENANT_SUFFIX)?.0.parse().ok()?;
+        let disk_key = TenantIndex(&tenant).parse_entry_key(key)?;
+        Some((tenant, disk_key))
     }
 
     pub fn format_entry_key(self, key: &DiskKey) -> String {

@@ -39,6 +39,7 @@ define_message!(GcEntry => GcEntryMessage {
     #[prost(uint64, optional, tag = "6")] expires_at: Option<u64>,
     #[prost(bytes = "vec", optional, tag = "7")] recovered_log: Option<IdBytes>,
     #[prost(message, repeated, tag = "155")] label_entries: Vec<LabelEntryMessage>,
+    #[prost(string, optional, tag = "205")] tenant: Option<String>,
 });
 
 define_message!(GcBatch => GcBatchMessage {

@@ -125,7 +125,10 @@ pub struct FsckArgs {
     /// May be repeated
     #[arg(long = "release-pin", value_name = "KEY", conflicts_with = "name")]
     release_pins: Vec<String>,
-    /// Write the missing entries of the indexes that listings use, instead of reporting them
+    /// Also list every name that was ever used, to find the empty disks that the indexes lack
+    #[arg(long, conflicts_with = "name")]
+    all_names: bool,
+    /// Write the missing entries of the indexes that listings use, instead of reporting them. Implies --all-names
     #[arg(long)]
     repair_index: bool,
 }
@@ -140,6 +143,7 @@ impl Action for FsckArgs {
                 name: self.name.clone(),
                 verify_data: self.verify_data,
                 release_pins: self.release_pins.clone(),
+                all_names: self.all_names,
                 repair_index: self.repair_index,
                 part: None,
             },

@@ -167,7 +167,7 @@ impl MixedCluster {
 
     async fn assert_bucket_is_intact(&self, host_index: usize) {
         assert_eq!(self.collect_garbage(host_index).await.errors, [""; 0]);
-        let request = FsckRequest { verify_data: true, ..FsckRequest::default() };
+        let request = FsckRequest { verify_data: true, all_names: true, ..FsckRequest::default() };
         assert_eq!(self.get_client(host_index).check_disks(&request, drop).await.unwrap().problems, [""; 0]);
     }
 }

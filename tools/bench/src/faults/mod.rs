@@ -290,7 +290,7 @@ impl Campaign {
         let guests = Guests::new(host.clone(), stream.clone(), args);
         let disks = stream::iter(0..self.args.disks);
         disks.for_each_concurrent(READ_BACK_CONCURRENCY, |disk| guests.read_back_disk(disk)).await;
-        let request = FsckRequest { verify_data: true, ..FsckRequest::default() };
+        let request = FsckRequest { verify_data: true, all_names: true, ..FsckRequest::default() };
         let report = host.get_client().check_disks(&request, drop).await?;
         tracing::info!(?report, "fsck");
         report.problems.into_iter().for_each(|problem| stream.report_problem(format!("fsck: {problem}")));

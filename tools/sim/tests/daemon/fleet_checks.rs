@@ -46,7 +46,8 @@ async fn hosts_share_fsck_and_count_each_disk_once_although_one_crashes() {
         }
         let counts =
             [count_head_reads(&host, None), count_head_reads(&peer, None), count_head_reads(&other_peer, crash_index)];
-        let report = host.client.check_disks(&FsckRequest::default(), drop).await.unwrap();
+        let report =
+            host.client.check_disks(&FsckRequest { all_names: true, ..FsckRequest::default() }, drop).await.unwrap();
         assert_eq!((report.disk_count, report.problem_count, report.findings), (DISK_COUNT as u64, 2, None));
         let counts = counts.map(|count| count.load(Relaxed));
         assert!(counts.iter().all(|count| (100..DISK_COUNT).contains(count)), "counts={counts:?}");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use wakedisk_format::keys::{self, IndexKind, LabelEntry};
+use wakedisk_format::keys::{self, IndexKind, LabelEntry, TenantIndex};
 use wakedisk_format::{GC_AUDIT_KEY, GcAudit, GcEntry, GcScan, encode_object};
 use wakedisk_store::{Class, WriteOutcome};
 
@@ -11,12 +11,13 @@ use super::{GcQueue, add_duration, read_object};
 
 /// The prefixes that the audit scans, each with the number of keys in one step. Only `heads/` grows with purged disks. It
 /// shows the late uploads to their tombstones, and the heads that lack an entry in the indexes.
-fn list_scanned_prefixes() -> [(&'static str, usize); 5] {
+fn list_scanned_prefixes() -> [(&'static str, usize); 6] {
     [
         (IndexKind::Live.get_prefix(), 32),
         (IndexKind::Deleted.get_prefix(), 8),
         ("pins/", 32),
         (keys::LABEL_ENTRIES_PREFIX, 32),
+        (keys::TENANT_ENTRIES_PREFIX, 32),
         (keys::HEADS_PREFIX, 4),
     ]
 }
@@ -24,9 +25,10 @@ fn list_scanned_prefixes() -> [(&'static str, usize); 5] {
 /// Returns the entry that examines the pin or the index entry at `object_key`.
 pub(crate) fn parse_gc_entry(object_key: &str) -> Option<GcEntry> {
     let parse_index_key = |kind: IndexKind| kind.parse_entry_key(object_key);
-    let key = parse_index_key(IndexKind::Live).or(parse_index_key(IndexKind::Deleted));
+    let (tenant, tenant_key) = TenantIndex::parse_key(object_key).unzip();
+    let key = parse_index_key(IndexKind::Live).or(parse_index_key(IndexKind::Deleted)).or(tenant_key);
     let label_entries = Vec::from_iter(LabelEntry::parse_key(object_key));
-    let entry = GcEntry { key, pin: keys::parse_pin_key(object_key), label_entries, ..GcEntry::default() };
+    let entry = GcEntry { key, pin: keys::parse_pin_key(object_key), label_entries, tenant, ..GcEntry::default() };
     (entry != GcEntry::default()).then_some(entry)
 }
 

@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
-use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry};
-use wakedisk_format::{DiskKey, DiskName, DiskState};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join_all};
+use wakedisk_format::keys::{
+    HOLDER_ENTRIES_PREFIX, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry, TENANT_ENTRIES_PREFIX,
+};
+use wakedisk_format::{DiskKey, DiskName, DiskState, TenantName};
 use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 
 use super::HeadIndex;
-use super::head_writes::get_required_index;
-use crate::bucket::{DescriptorStore, IndexPage, KeyRange, StoredHead, compare_keys};
+use super::head_writes::{format_tenant_entry_key, get_required_index, needs_tenant_entry};
+use crate::bucket::{DeleteError, DescriptorStore, IndexPage, KeyRange, StoredHead, compare_keys};
+use crate::error::Result;
 use crate::protocol::head::get_responsible_holder;
 
 /// What the listings of the heads and of both indexes show at one key.
@@ -30,11 +34,17 @@ impl AuditedKey {
 }
 
 impl HeadIndex {
-    /// Returns the first keys in `range` that have a head or an entry, also as a page.
-    pub async fn list_audit_page(&self, requester: Requester, range: &KeyRange) -> (Vec<AuditedKey>, IndexPage) {
+    /// Returns the first keys in `range` that have an entry, or with `are_heads_listed` a head, also as a page.
+    pub async fn list_audit_page(
+        &self,
+        requester: Requester,
+        range: &KeyRange,
+        are_heads_listed: bool,
+    ) -> (Vec<AuditedKey>, IndexPage) {
         let list_index = |kind| self.list_entry_page(requester, kind, range, MAX_KEYS_PER_REQUEST);
         let ((heads, heads_end), live, deleted) = futures::join!(
-            self.heads.list_range(requester, range),
+            OptionFuture::from(are_heads_listed.then(|| self.heads.list_range(requester, range)))
+                .map(Option::unwrap_or_default),
             list_index(IndexKind::Live),
             list_index(IndexKind::Deleted)
         );
@@ -117,7 +127,28 @@ impl HeadIndex {
             join_all(self.find_missing_label_entries(requester, stored).await.into_iter().map(&write_label_entry))
                 .await;
         };
-        futures::join!(write_head_entry, write_holder_entry, write_label_entries);
+        let write_tenant_entry = async {
+            if let Some(object_key) = self.find_missing_tenant_entry(requester, stored).await {
+                writer.write_object(requester, &object_key, false).await;
+            }
+        };
+        futures::join!(write_head_entry, write_holder_entry, write_label_entries, write_tenant_entry);
+    }
+
+    /// Returns the key of the entry in its tenant's index that `stored` needs and lacks.
+    async fn find_missing_tenant_entry(&self, requester: Requester, stored: &StoredHead) -> Option<String> {
+        let object_key =
+            format_tenant_entry_key(&stored.key, &stored.head).filter(|_| needs_tenant_entry(&stored.head))?;
+        self.store.get(requester, &object_key, None).await.is_none().then_some(object_key)
+    }
+
+    /// Removes the entry of the head at `key` from the index of `tenant`, if a late PUT has created it again.
+    pub async fn remove_tenant_entry(&self, requester: Requester, tenant: &TenantName, key: &DiskKey) -> Result<()> {
+        let stored = self.heads.read_existing_head(requester, key).await?;
+        if needs_tenant_entry(&stored.head) {
+            return Ok(());
+        }
+        self.remove_entries(requester, &stored, Some(tenant), false).await.map_err(DeleteError::into_engine_error)
     }
 
     /// Returns the prefix of an index that lacks an entry of `stored`, which the caller has read after `row`. That is no
@@ -136,8 +167,16 @@ impl HeadIndex {
         {
             return Some(kind.get_prefix());
         }
-        if !is_optional && !self.find_missing_label_entries(requester, stored).await.is_empty() {
-            return Some(LABEL_ENTRIES_PREFIX);
+        if !is_optional {
+            let (label_entries, tenant_entry) = futures::join!(
+                self.find_missing_label_entries(requester, stored),
+                self.find_missing_tenant_entry(requester, stored)
+            );
+            if !label_entries.is_empty() {
+                return Some(LABEL_ENTRIES_PREFIX);
+            } else if tenant_entry.is_some() {
+                return Some(TENANT_ENTRIES_PREFIX);
+            }
         }
         let holder = get_responsible_holder(&stored.head)?;
         if self.has_holder_entry(requester, holder, &row.key.name).await {

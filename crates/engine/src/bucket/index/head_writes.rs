@@ -20,7 +20,12 @@ pub(super) fn get_required_index(head: &Head) -> Option<IndexKind> {
     }
 }
 
-fn format_tenant_entry_key(key: &DiskKey, head: &Head) -> Option<String> {
+/// A head that no longer needs the entry in its tenant's index never needs it again.
+pub(super) fn needs_tenant_entry(head: &Head) -> bool {
+    !matches!(head.state, DiskState::Deleted | DiskState::Moved)
+}
+
+pub(super) fn format_tenant_entry_key(key: &DiskKey, head: &Head) -> Option<String> {
     head.get_tenant_name().map(|tenant| TenantIndex(tenant).format_entry_key(key))
 }
 

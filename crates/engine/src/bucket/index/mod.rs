@@ -10,12 +10,12 @@ mod name_page;
 
 use std::sync::Arc;
 
+use wakedisk_format::TenantName;
 use wakedisk_format::keys::{IndexKind, TenantIndex};
-use wakedisk_format::{DiskState, TenantName};
 use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::audit::AuditedKey;
-use self::head_writes::get_required_index;
+use self::head_writes::{get_required_index, needs_tenant_entry};
 pub(crate) use self::name_page::NamePage;
 use super::{DeleteError, Deleter, FormatGate, FormatStage, HeadStore, IndexPage, KeyGroup, KeyRange, StoredHead};
 use crate::pacing::gc_rate::GcPriority;
@@ -135,7 +135,7 @@ impl HeadIndex {
             None => &[IndexKind::Live, IndexKind::Deleted],
         };
         let mut keys = Vec::from_iter(kinds.iter().map(|kind| kind.format_entry_key(&stored.key)));
-        let tenant = tenant.filter(|_| stored.head.state != DiskState::SoftDeleted);
+        let tenant = tenant.filter(|_| !needs_tenant_entry(&stored.head));
         keys.extend(tenant.map(|tenant| TenantIndex(tenant).format_entry_key(&stored.key)));
         let group = KeyGroup { keys: &keys, preconditions: &[stored.to_precondition()] };
         self.deleter.try_delete_keys(requester, GcPriority::Sleeping, group).await

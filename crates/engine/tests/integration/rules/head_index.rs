@@ -329,7 +329,8 @@ async fn fsck_reports_and_repairs_each_missing_entry_and_gc_deletes_nothing_for_
     let host = cluster.start_host().await;
     let image = host.create_filled_disk("retained", 4).await;
     host.engine.soft_delete_disk(&parse_name("retained")).await.unwrap();
-    let _disk = host.create_awake_disk("awake").await;
+    host.create_filled_disk("awake", 1).await;
+    let _disk = host.wake_disk("awake").await;
     for (prefix, name) in [("live/", "awake"), ("deleted/", "retained"), ("held/", "awake")] {
         let keys = cluster.store.list_keys(prefix);
         keys.iter().filter(|key| key.contains(name)).for_each(|key| cluster.store.set_object(key, None));
@@ -346,6 +347,51 @@ async fn fsck_reports_and_repairs_each_missing_entry_and_gc_deletes_nothing_for_
     assert_eq!(super::holder_index::list_disks_of(&host, "host-0").await, ["awake"]);
     host.engine.undelete_disk(&parse_name("retained"), None, &parse_name("retained")).await.unwrap();
     cluster.assert_content("retained", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_finds_an_unindexed_head_through_its_packs_or_pin_and_otherwise_among_all_names() {
+    for name in ["written", "fork", "damaged", "empty"] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        host.create_filled_disk("parent", 1).await;
+        host.create_snapshot("parent", "base").await;
+        match name {
+            "fork" => host.create_fork(name, "parent", "base").await,
+            "empty" => drop(host.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap()),
+            _ => drop(host.create_filled_disk(name, 1).await),
+        }
+        cluster.store.set_object(&IndexKind::Live.format_entry_key(&get_first_key(name)), None);
+        if name == "damaged" {
+            cluster.store.set_object("heads/damaged/00000000", Some("damage".into()));
+        }
+        let problems = host.check_disks().await.problems;
+        assert!(matches!(&problems[..], [problem] if problem.starts_with(&format!("disk {name}: "))), "{problems:?}");
+        assert_eq!(check_disks(&host, false).await, if name == "empty" { Vec::new() } else { problems });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_finds_a_live_head_before_a_final_tombstone_at_a_cost_independent_of_purged_names() {
+    // With many disks, a listing of the heads replaces the reads of their next incarnations.
+    for (disk_count, purged_count) in [(2, 0), (2, 30_000), (100, 0), (100, 30_000)] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let add_tombstone = |key: DiskKey, index: u128| {
+            let key = keys::format_head_key(&key);
+            cluster.store.set_object(&key, Some(Head::new_final_tombstone(index.into()).encode_finalized(&key)));
+        };
+        for index in 0..disk_count {
+            host.engine.create_disk(&parse_name(&format!("disk-{index:02}")), DISK_SIZE).await.unwrap();
+        }
+        (0..purged_count).for_each(|index| add_tombstone(get_first_key(&format!("disk-00-{index:05}")), index));
+        add_tombstone(DiskKey { incarnation: 1, ..get_first_key("disk-01") }, purged_count);
+        let requests = host.record_requests();
+        let problems = check_disks(&host, false).await;
+        assert!(matches!(&problems[..], [problem] if problem.contains("newer incarnation")), "problems={problems:?}");
+        let is_head_listing = |(method, key): &&(Method, String)| *method == Method::List && key.starts_with("heads/");
+        assert_eq!(requests.lock().iter().filter(is_head_listing).count(), 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -144,7 +144,12 @@ async fn check_disks(
     JsonBody(request): JsonBody<FsckRequest>,
 ) -> HostResult<Response> {
     let name = request.name.as_deref().map(parse_name).transpose()?;
-    let options = FsckOptions { name, is_data_verified: request.verify_data, is_index_repaired: request.repair_index };
+    let options = FsckOptions {
+        name,
+        is_data_verified: request.verify_data,
+        are_all_names_listed: request.all_names,
+        is_index_repaired: request.repair_index,
+    };
     let part = request.part.as_deref().map(serde_json::from_str).transpose();
     let part = part.map_err(|error| HostError::invalid_argument(format!("part is not a range of names: {error}")))?;
     let (reports, encoded_findings) = Default::default();
