@@ -16,6 +16,7 @@ missing for a while must not be mistaken for damage, since damage lets an operat
 | Who writes the key store | The host that gets a `tenant` command, so that tokens and the audit log apply | The CLI, which would need the master key |
 | Rotation | Publish the key, wait 2.5 s, activate it | One swap: a takeover with a 2 s old record would lack the key of the newest flushes |
 | A lost record | A marker in the main bucket makes `create` and `rewrap` refuse | Creating the tenant again: restoring the old record would then erase the new key |
+| A wrong key store | The main bucket names the key store's random id, from the first start. A host with another URL refuses to start; one with the recorded URL has a lost key store, and starts for its plaintext guests | Binding the URL, which forbids a move. Binding at the first `tenant create`, which can go to the host with the mistyped prefix. Always refusing to start, which turns the loss of the key store into an outage of plaintext disks |
 | A missing record of an awake disk | The guest continues | Sleeping it, which turns a mistake in the key store into an outage |
 | Shared tenants | Cannot be disabled or destroyed | A search for other tenants' forks, which races with new ones |
 | `destroy` | Needs the tenant's id and 7 days in the disabled state; names are never reused | A prompt, which scripts skip |

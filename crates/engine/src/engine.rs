@@ -159,8 +159,9 @@ impl Engine {
         });
         let log_servers = LogServers::new(log_server_connector);
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
-        let key_store =
-            OptionFuture::from(key_store.map(|access| Box::pin(KeyStore::open(access, environment.clone()))));
+        let key_store = OptionFuture::from(
+            key_store.map(|access| Box::pin(KeyStore::open(access, store.clone(), environment.clone()))),
+        );
         let (key_store, ..) = futures::try_join!(
             async { key_store.await.transpose() },
             log_stores::probe_log_stores(&own_log_stores),

@@ -6,10 +6,10 @@ use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
     AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
-    Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head, LANES_PER_RANGE,
-    LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker, MasterKeyRecord,
-    PackPosition, Pin, Record, RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory, SnapshotPage,
-    TenantRecord, TenantState, WRITE_QUORUM,
+    Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head, KeyStoreBinding,
+    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker,
+    MasterKeyRecord, PackPosition, Pin, Record, RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory,
+    SnapshotPage, TenantRecord, TenantState, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -51,6 +51,7 @@ impl Invariants for GcAudit {}
 impl Invariants for crate::QuotaLedger {}
 impl Invariants for crate::PurgeNotice {}
 impl Invariants for Marker {}
+impl Invariants for KeyStoreBinding {}
 impl Invariants for MasterKeyRecord {}
 impl Invariants for GroupMarker {}
 impl Invariants for RunUsage {}

@@ -7,8 +7,8 @@ use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
     BucketFormat, CheckpointTable, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError, GcAudit, GcBatch,
-    GcClock, GroupMarker, Head, Invariants, LogDescriptor, MasterKeyRecord, Pin, SnapshotDirectory, SnapshotPage,
-    TenantRecord, format1,
+    GcClock, GroupMarker, Head, Invariants, KeyStoreBinding, LogDescriptor, MasterKeyRecord, Pin, SnapshotDirectory,
+    SnapshotPage, TenantRecord, format1,
 };
 
 const MIRRORED_COMMIT_VERSION: u8 = 4;
@@ -85,6 +85,7 @@ define_object!(
 );
 define_object!(BucketFormat, version = 5, schema::BucketFormatMessage, refuse_format_1);
 define_object!(MasterKeyRecord, version = 5, schema::MasterKeyMessage, refuse_format_1);
+define_object!(KeyStoreBinding, version = 5, schema::KeyStoreBindingMessage, refuse_format_1);
 define_object!(TenantRecord, version = 5, schema::TenantMessage, refuse_format_1);
 define_object!(GcClock, version = 3, schema::GcClockMessage, refuse_format_1);
 define_object!(GcBatch, version = 3, schema::GcBatchMessage, refuse_format_1);

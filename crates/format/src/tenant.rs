@@ -8,6 +8,8 @@ use crate::section::{Envelope, decode_section_with_key};
 use crate::{Codec, FINALIZED_VERSION, FormatError, KeyId, SecretKey, SectionCipher, TenantName, get_section_key_id};
 
 pub const MASTER_KEY_RECORD_KEY: &str = "master-key";
+/// In the main bucket.
+pub const KEY_STORE_BINDING_KEY: &str = "cluster/key-store";
 /// Of the records in the key store, and of their markers in the main bucket.
 pub const TENANTS_PREFIX: &str = "tenants/";
 
@@ -19,11 +21,22 @@ pub fn parse_tenant_key(key: &str) -> Option<TenantName> {
     key.strip_prefix(TENANTS_PREFIX)?.parse().ok()
 }
 
+/// Names the key store of a cluster.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct KeyStoreBinding {
+    /// That of its [`MasterKeyRecord`].
+    pub store_id: u64,
+    /// Where it was at the time of the binding. It may have moved since.
+    pub url: String,
+}
+
 /// Names the master keys of a key store.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MasterKeyRecord {
     /// Makes each body and therefore each ETag unique.
     pub nonce: u64,
+    /// Random and constant, so that a copy of the key store has it too.
+    pub store_id: u64,
     /// Wraps the keys of every tenant record that is written.
     pub key_id: KeyId,
     /// Those that still wrap some records, during a rewrap.

@@ -90,13 +90,17 @@ fn check_tenant_record(input: &[u8]) -> bool {
     true
 }
 
-fn check_master_key_record(input: &[u8]) -> bool {
-    let (key, genuine) =
-        (MASTER_KEY_RECORD_KEY, MasterKeyRecord { nonce: 1, key_id: KeyId(2), previous_key_ids: vec![KeyId(3)] });
-    let section = mutate_section(key.as_bytes(), &encode_object(key, &genuine), input);
-    let Ok(record) = decode_object::<MasterKeyRecord>(key, &section) else { return false };
-    assert_eq!(decode_object(key, &encode_object(key, &record)), Ok(record));
+fn check_object<T: StoredObject + PartialEq + std::fmt::Debug>(key: &str, genuine: &T, input: &[u8]) -> bool {
+    let section = mutate_section(key.as_bytes(), &encode_object(key, genuine), input);
+    let Ok(object) = decode_object::<T>(key, &section) else { return false };
+    assert_eq!(decode_object(key, &encode_object(key, &object)), Ok(object));
     true
+}
+
+fn check_master_key_record(input: &[u8]) -> bool {
+    let record = MasterKeyRecord { nonce: 1, store_id: 4, key_id: KeyId(2), previous_key_ids: vec![KeyId(3)] };
+    check_object(KEY_STORE_BINDING_KEY, &KeyStoreBinding { store_id: 4, url: "s3://keys".to_owned() }, input);
+    check_object(MASTER_KEY_RECORD_KEY, &record, input)
 }
 
 fn check_master_key_file(input: &[u8]) -> bool {

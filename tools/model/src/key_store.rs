@@ -6,6 +6,7 @@ use stateright::{Model, Property};
 
 pub const DATA_IS_READABLE: &str = "a reader has the key of all data";
 pub const KEYS_SURVIVE: &str = "an acknowledged tenant keeps its keys";
+pub const ONE_KEY_STORE: &str = "all acknowledged tenants are in one key store";
 
 /// A protocol rule that [`KeyStoreModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,6 +17,8 @@ pub enum Rule {
     CreateOnlyWithoutMarker,
     /// A creation reads the master key's record again after its write, and rewraps the keys if that has changed.
     RewrapAfterWrite,
+    /// A creation uses only the key store that the main bucket names. The first one to be used is named there.
+    BindKeyStore,
 }
 
 /// The bounds of one scenario.
@@ -58,6 +61,9 @@ pub struct State {
     record: Option<Record>,
     lost_record: Option<Record>,
     has_marker: bool,
+    /// Whether the main bucket names the other key store, that of a host with a wrong setting.
+    is_bound_to_other: Option<bool>,
+    has_other_tenant: bool,
     creation: Creation,
     started_count: u8,
     /// A bit for each id that a creation has returned.
@@ -75,6 +81,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     AdvanceCreation,
+    CreateInOtherStore,
     AdvanceRewrap,
     AdvanceRotation,
     LoseOrRestoreRecord,
@@ -87,10 +94,16 @@ impl KeyStoreModel {
         self.removed_rule != Some(rule)
     }
 
+    fn bind_store(&self, state: &mut State, is_other: bool) -> Option<()> {
+        (*state.is_bound_to_other.get_or_insert(is_other) == is_other || !self.has_rule(Rule::BindKeyStore))
+            .then_some(())
+    }
+
     fn advance_creation(&self, state: &mut State) -> Option<()> {
         let master_key = u8::from(state.rewrap > Rewrap::Idle);
         state.creation = match state.creation {
             Creation::Idle => {
+                self.bind_store(state, false)?;
                 state.started_count = Some(state.started_count + 1).filter(|count| *count <= self.creation_count)?;
                 Creation::Prepared { master_key, has_marker: state.has_marker }
             }
@@ -130,13 +143,22 @@ impl Model for KeyStoreModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([AdvanceCreation, AdvanceRewrap, AdvanceRotation, LoseOrRestoreRecord, Tick, ReadData]);
+        actions.extend([
+            AdvanceCreation,
+            CreateInOtherStore,
+            AdvanceRewrap,
+            AdvanceRotation,
+            LoseOrRestoreRecord,
+            Tick,
+            ReadData,
+        ]);
     }
 
     fn next_state(&self, previous_state: &State, action: Action) -> Option<State> {
         let mut state = *previous_state;
         match action {
             Action::AdvanceCreation => self.advance_creation(&mut state)?,
+            Action::CreateInOtherStore => state.has_other_tenant = self.bind_store(&mut state, true).map(|()| true)?,
             Action::AdvanceRewrap if state.rewrap == Rewrap::Idle => state.rewrap = Rewrap::Begun,
             // The rewrap refuses to finish while a tenant with a marker has no record.
             Action::AdvanceRewrap if state.rewrap == Rewrap::Begun && (state.record.is_some() || !state.has_marker) => {
@@ -175,6 +197,7 @@ impl Model for KeyStoreModel {
                     state.lost_record.or(state.record).filter(is_usable).map_or(0, |record| 1 << record.id);
                 state.acknowledged_ids & !usable_ids == 0
             }),
+            Property::<Self>::always(ONE_KEY_STORE, |_, state| !state.has_other_tenant || state.acknowledged_ids == 0),
             Property::<Self>::sometimes("a rewrapped tenant uses its new key", |_, state| {
                 state.acknowledged_ids != 0 && state.rewrap == Rewrap::Finished && state.is_new_key_active
             }),

@@ -372,6 +372,7 @@ fn maps_each_rule_of_key_store_to_an_engine_test() {
         PublishKeyBeforeUse: "tenants::commands::host_with_a_fresh_copy_of_the_record_can_export_all_data_after_a_rotation",
         CreateOnlyWithoutMarker: "tenants::commands::lost_record_is_neither_created_again_nor_skipped_by_a_rewrap",
         RewrapAfterWrite: "tenants::commands::creation_that_a_rewrap_overtakes_ends_with_the_new_master_key",
+        BindKeyStore: "tenants::binding::hosts_that_start_together_use_one_key_store",
     }
 }
 

@@ -2,7 +2,7 @@
 
 use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
-use wakedisk_model::key_store::{DATA_IS_READABLE, KEYS_SURVIVE, KeyStoreModel, Rule};
+use wakedisk_model::key_store::{DATA_IS_READABLE, KEYS_SURVIVE, KeyStoreModel, ONE_KEY_STORE, Rule};
 
 const COMMANDS: KeyStoreModel = KeyStoreModel { removed_rule: None, creation_count: 3 };
 
@@ -16,4 +16,5 @@ define_rule_tests! {
     requires_publish_key_before_use: PublishKeyBeforeUse, COMMANDS, DATA_IS_READABLE;
     requires_create_only_without_marker: CreateOnlyWithoutMarker, COMMANDS, KEYS_SURVIVE;
     requires_rewrap_after_write: RewrapAfterWrite, COMMANDS, KEYS_SURVIVE;
+    requires_bind_key_store: BindKeyStore, COMMANDS, ONE_KEY_STORE;
 }

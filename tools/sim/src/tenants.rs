@@ -12,8 +12,8 @@ use tokio::time::sleep;
 use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{DiskName, Engine, EngineError, KeyStoreAccess, WakeMode};
 use wakedisk_format::{
-    Head, KEY_SIZE, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord, SecretKey, SectionCipher, TenantName, TenantRecord,
-    TenantState, decode_object, encode_object, format_tenant_key,
+    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord, SecretKey,
+    SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
 };
 
 use crate::faults::{Network, disrupt_all_requests, draw_fault_duration};
@@ -23,6 +23,7 @@ use crate::{Connection, MemoryStore, Random};
 
 /// The only tenant whose record is ever lost or disabled.
 const VOLATILE_TENANT: &str = "volatile";
+const KEY_STORE_URL: &str = "s3://keys";
 const SHARED_TENANT: &str = "shared";
 const TENANTS: [&str; 3] = [VOLATILE_TENANT, "stable", SHARED_TENANT];
 /// Exceeds the time in which an auditor takes over every log.
@@ -62,11 +63,13 @@ fn write_volatile_record(key_store: &MemoryStore, record: &[u8], state: TenantSt
 }
 
 impl Tenants {
-    /// Writes their markers to `store`, the main bucket.
+    /// Writes their markers and the key store's binding to `store`, the main bucket.
     pub fn generate(random: &Random, store: &MemoryStore) -> Self {
         let (key_store, master_key) = (MemoryStore::new(), generate_key(random));
-        let master = MasterKeyRecord { nonce: 0, key_id: master_key.id(), previous_key_ids: Vec::new() };
+        let master = MasterKeyRecord { nonce: 0, store_id: 1, key_id: master_key.id(), previous_key_ids: Vec::new() };
         key_store.set_object(MASTER_KEY_RECORD_KEY, Some(encode_object(MASTER_KEY_RECORD_KEY, &master)));
+        let binding = KeyStoreBinding { store_id: master.store_id, url: KEY_STORE_URL.to_owned() };
+        store.set_object(KEY_STORE_BINDING_KEY, Some(encode_object(KEY_STORE_BINDING_KEY, &binding)));
         for name in TENANTS.map(parse_tenant) {
             let (data_key, key) = (generate_key(random), format_tenant_key(&name));
             let mut record = TenantRecord {
@@ -89,7 +92,11 @@ impl Tenants {
     }
 
     pub fn create_access(&self, connection: Arc<Connection>) -> KeyStoreAccess {
-        KeyStoreAccess { backend: connection, master_keys: vec![self.master_key.clone()] }
+        KeyStoreAccess {
+            backend: connection,
+            url: KEY_STORE_URL.to_owned(),
+            master_keys: vec![self.master_key.clone()],
+        }
     }
 
     fn get_volatile_record(&self) -> Bytes {

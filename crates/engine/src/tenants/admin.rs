@@ -125,7 +125,7 @@ impl TenantAdmin {
             edit(&mut new)?;
             Ok(if new == old { old } else { TenantRecord { nonce: self.environment.generate_random(), ..new } })
         };
-        let record = self.keys.get_store()?.update_object(&format_tenant_key(name), edit_record).await?;
+        let record = self.keys.get_verified_store().await?.update_object(&format_tenant_key(name), edit_record).await?;
         self.keys.refresh_tenant(name).await;
         Ok(self.describe_tenant(name, &record))
     }
@@ -140,13 +140,14 @@ impl TenantAdmin {
     }
 
     pub async fn get_tenant(&self, name: &TenantName) -> Result<TenantInfo> {
-        let record = self.keys.get_store()?.read_tenant(name, COMMAND_TIMEOUT).await?;
+        let record = self.keys.get_verified_store().await?.read_tenant(name, COMMAND_TIMEOUT).await?;
         Ok(self.describe_tenant(name, &record.ok_or_else(|| EngineError::NotFound(describe_absent_tenant(name)))?))
     }
 
     pub async fn list_tenants(&self, after: Option<&TenantName>) -> Result<TenantPage> {
         let after = after.map(format_tenant_key);
-        let listing = self.keys.get_store()?.list_tenant_keys(after.as_deref(), MAX_KEYS_PER_REQUEST).await?;
+        let listing =
+            self.keys.get_verified_store().await?.list_tenant_keys(after.as_deref(), MAX_KEYS_PER_REQUEST).await?;
         let names = Vec::from_iter(
             listing.objects.into_iter().filter_map(|object| Some((parse_tenant_key(&object.key)?, object.etag))),
         );

@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, try_join};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::{
-    KeyId, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey, SectionCipher, StoredObject, TENANTS_PREFIX, TenantName,
-    TenantRecord, decode_object, encode_object, format_tenant_key,
+    KeyId, KeyStoreBinding, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey, SectionCipher, StoredObject,
+    TENANTS_PREFIX, TenantName, TenantRecord, decode_object, encode_object, format_tenant_key,
 };
-use wakedisk_store::{Backend, ETag, Environment, ListPage, PutCondition, StoreError, probe_store};
+use wakedisk_store::{Backend, ETag, Environment, ListPage, PutCondition, Store, StoreError, probe_store};
 
+use super::binding::BindingStore;
 use crate::error::{EngineError, Result};
 use crate::util::request_scope::check_request_scope;
 
@@ -30,12 +31,15 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct KeyStoreAccess {
     pub backend: Arc<dyn Backend>,
+    /// That of `backend`. It tells a lost key store from a wrong setting, and does not identify one.
+    pub url: String,
     /// Not empty. The first is the one that a rewrap, or a new key store, selects.
     pub master_keys: Vec<Arc<SecretKey>>,
 }
 
 pub(crate) struct KeyStore {
     backend: Arc<dyn Backend>,
+    bindings: BindingStore,
     environment: Arc<dyn Environment>,
     master_keys: Mutex<Vec<Arc<SecretKey>>>,
     /// Set once the store has passed the check of conditional writes. One that ignored them could lose keys.
@@ -86,30 +90,76 @@ fn check_master_keys(record: &MasterKeyRecord, master_keys: &[Arc<SecretKey>]) -
 }
 
 impl KeyStore {
-    /// Fails only for a wrong master key. A failure of the key store must not keep other disks' guests from resuming, and
-    /// a wrong key that it hides can neither read nor write a record.
-    pub async fn open(access: KeyStoreAccess, environment: Arc<dyn Environment>) -> Result<Arc<Self>> {
-        let KeyStoreAccess { backend, master_keys } = access;
-        let store = Self { backend, environment, master_keys: master_keys.clone().into(), is_probed: OnceCell::new() };
-        match store.get_object(MASTER_KEY_RECORD_KEY, START_TIMEOUT).await {
-            Ok(Some((bytes, _))) => match decode_record(MASTER_KEY_RECORD_KEY, &bytes) {
-                Ok(record) => check_master_keys(&record, &master_keys)?,
-                Err(error) => tracing::error!(%error, "the master key is unverified"),
-            },
-            Ok(None) => match store.ensure_master_key_record().await {
+    pub async fn open(
+        access: KeyStoreAccess,
+        main_store: Arc<Store>,
+        environment: Arc<dyn Environment>,
+    ) -> Result<Arc<Self>> {
+        let KeyStoreAccess { backend, url, master_keys } = access;
+        let bindings = BindingStore::new(main_store, url);
+        let store =
+            Self { backend, bindings, environment, master_keys: master_keys.into(), is_probed: OnceCell::new() };
+        store.check_at_start().await.map(|()| Arc::new(store))
+    }
+
+    /// Fails only for a wrong setting: a master key, or the URL of another key store. A failure or the loss of the key store
+    /// must not keep other disks' guests from resuming, and every use of a setting that it hides is refused.
+    async fn check_at_start(&self) -> Result<()> {
+        let (binding, record) = match try_join!(self.bindings.read_binding(), self.read_master_record(START_TIMEOUT)) {
+            Ok((Some(binding), Some(record))) => (binding, Some(record)),
+            Ok(_) => match self.initialize_store().await {
                 Err(error @ EngineError::Store(_)) => {
-                    tracing::info!(%error, "this host cannot initialize the key store")
+                    tracing::info!(%error, "this host cannot initialize the key store");
+                    return Ok(());
                 }
-                result => drop(result?),
+                result => result?,
             },
-            Err(error) => tracing::error!(%error, "the key store fails, so the master key is unverified"),
+            Err(error) => {
+                tracing::error!(%error, "the key store and the master key are unverified");
+                return Ok(());
+            }
+        };
+        match self.bindings.verify_record(&binding, record) {
+            Err(error) if self.bindings.has_same_url(&binding) => {
+                tracing::error!(%error, "the key store is lost");
+                Ok(())
+            }
+            record => check_master_keys(&record?, &self.master_keys.lock()),
         }
-        Ok(Arc::new(store))
+    }
+
+    /// Returns the cluster's binding, and the record that this host's key store had after that was written. Rule
+    /// `BindKeyStore`: it creates a record only in a cluster without a binding.
+    async fn initialize_store(&self) -> Result<(KeyStoreBinding, Option<MasterKeyRecord>)> {
+        if let Some(binding) = self.bindings.read_binding().await? {
+            return Ok((binding, self.read_master_record(COMMAND_TIMEOUT).await?));
+        }
+        let (nonce, key_id) = (self.environment.generate_random(), self.list_master_key_ids()[0]);
+        let first = MasterKeyRecord { nonce, store_id: nonce, key_id, previous_key_ids: Vec::new() };
+        let record = self.update_object(MASTER_KEY_RECORD_KEY, |old| Ok(old.unwrap_or_else(|| first.clone()))).await?;
+        check_master_keys(&record, &self.master_keys.lock())?;
+        Ok((self.bindings.create_binding(&record).await?, Some(record)))
+    }
+
+    /// Fails if the cluster is bound to another key store. Sends no request after a success with a binding.
+    pub(super) async fn verify_binding(&self, timeout: Duration) -> Result<()> {
+        if self.bindings.is_verified() {
+            return Ok(());
+        }
+        let describe_timeout = |_| EngineError::Store(format!("the main bucket has not answered within {timeout:?}"));
+        match tokio::time::timeout(timeout, self.bindings.read_binding()).await.map_err(describe_timeout)?? {
+            Some(binding) => self.bindings.verify_record(&binding, self.read_master_record(timeout).await?).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn read_master_record(&self, timeout: Duration) -> Result<Option<MasterKeyRecord>> {
+        Ok(self.read_object(MASTER_KEY_RECORD_KEY, timeout).await?.map(|(record, _)| record))
     }
 
     /// Keeps the previous keys unless the key store shows that `master_keys` suffice.
     pub(super) async fn replace_master_keys(&self, master_keys: Vec<Arc<SecretKey>>) -> Result<()> {
-        if let Some((record, _)) = self.read_object(MASTER_KEY_RECORD_KEY, COMMAND_TIMEOUT).await? {
+        if let Some(record) = self.read_master_record(COMMAND_TIMEOUT).await? {
             check_master_keys(&record, &master_keys)?;
         }
         *self.master_keys.lock() = master_keys;
@@ -125,11 +175,10 @@ impl KeyStore {
         key.ok_or_else(|| EngineError::KeyUnavailable(format!("this host lacks the master key with id {id}")))
     }
 
-    /// Returns the master keys' record, once it exists and this host has all of them.
+    /// Returns the master keys' record, once the cluster is bound to it and this host has all of them.
     pub(super) async fn ensure_master_key_record(&self) -> Result<MasterKeyRecord> {
-        let (nonce, key_id) = (self.environment.generate_random(), self.list_master_key_ids()[0]);
-        let first = MasterKeyRecord { nonce, key_id, previous_key_ids: Vec::new() };
-        let record = self.update_object(MASTER_KEY_RECORD_KEY, |old| Ok(old.unwrap_or_else(|| first.clone()))).await?;
+        let (binding, record) = self.initialize_store().await?;
+        let record = self.bindings.verify_record(&binding, record)?;
         check_master_keys(&record, &self.master_keys.lock()).map(|()| record)
     }
 
@@ -160,9 +209,13 @@ impl KeyStore {
         object.map(|(bytes, etag)| Ok((decode_record(key, &bytes)?, etag))).transpose()
     }
 
-    /// Fails with [`EngineError::Store`] exactly if the store has not answered.
+    /// Fails with [`EngineError::Store`] exactly if a store has not answered. A record may be that of another key store,
+    /// so the caller compares its id, or calls [`Self::verify_binding`].
     pub(super) async fn read_tenant(&self, name: &TenantName, timeout: Duration) -> Result<Option<TenantRecord>> {
-        Ok(self.read_object(&format_tenant_key(name), timeout).await?.map(|(record, _)| record))
+        match self.read_object(&format_tenant_key(name), timeout).await? {
+            Some((record, _)) => Ok(Some(record)),
+            None => self.verify_binding(timeout).await.map(|()| None),
+        }
     }
 
     pub(super) async fn list_tenant_keys(&self, after: Option<&str>, limit: usize) -> Result<ListPage> {

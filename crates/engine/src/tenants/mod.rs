@@ -1,6 +1,7 @@
 //! Tenants and their keys. `docs/internals/encryption.md` describes the rules.
 
 mod admin;
+mod binding;
 mod disk_keys;
 mod key_store;
 mod provider;

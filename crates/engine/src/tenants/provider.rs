@@ -83,6 +83,10 @@ pub(super) fn describe_absent_tenant(name: &TenantName) -> String {
     format!("tenant {name} does not exist in the key store")
 }
 
+fn describe_load_failure(name: &TenantName, error: EngineError) -> EngineError {
+    EngineError::KeyUnavailable(format!("cannot load the key of tenant {name}: {error}"))
+}
+
 pub(super) fn describe_lost_record(name: &TenantName) -> EngineError {
     let key = format_tenant_key(name);
     EngineError::KeyUnavailable(format!(
@@ -109,6 +113,12 @@ impl KeyProvider {
 
     pub(super) fn get_store(&self) -> Result<&KeyStore> {
         self.store.as_deref().ok_or_else(|| EngineError::KeyUnavailable("this host has no --key-store".to_owned()))
+    }
+
+    /// Returns the key store, unless the cluster is bound to another one.
+    pub(super) async fn get_verified_store(&self) -> Result<&KeyStore> {
+        let store = self.get_store()?;
+        store.verify_binding(LONG_TIMEOUT).await.map(|()| store)
     }
 
     fn get_entry(&self, name: &TenantName) -> Arc<Entry> {
@@ -148,8 +158,7 @@ impl KeyProvider {
         state.drop_unusable_keys();
         let answer = state.answer.as_ref().map_or(Ok(()), |(_, answer)| answer.clone());
         let Some(keys) = state.keys.clone().filter(|_| answer.is_ok() || purpose == Purpose::Takeover) else {
-            let describe =
-                |error| EngineError::KeyUnavailable(format!("cannot load the key of tenant {name}: {error}"));
+            let describe = |error| describe_load_failure(name, error);
             return Err(read.map_err(describe).and(answer).expect_err("an answer without an error has keys"));
         };
         state.used_at = Instant::now();
@@ -209,7 +218,11 @@ impl KeyProvider {
             async || self.main_store.get(Class::Control.into(), &format_tenant_key(name), None).await.is_some();
         let load_own = async || match self.load_tenant(name, Purpose::Operation).await {
             Err(EngineError::NotFound(_)) if has_marker().await => Err(describe_lost_record(name)),
-            result => Ok(result?.keys.id),
+            Err(error) => Err(error),
+            Ok(tenant) => match self.get_verified_store().await {
+                Ok(_) => Ok(tenant.keys.id),
+                Err(error) => Err(describe_load_failure(name, error)),
+            },
         };
         let Some(Some(parent)) = parent else {
             let (name, has_plaintext_base) = (name.clone(), parent.is_some());

@@ -92,6 +92,7 @@ pub struct Cluster {
     pub log_servers: Option<LogServers>,
     /// The hosts have it if they have `master_keys`, each of which is a repetition of one byte.
     pub key_store: MemoryStore,
+    pub key_store_prefix: &'static str,
     pub master_keys: Vec<u8>,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
@@ -164,6 +165,7 @@ impl Cluster {
         let dependencies = Dependencies {
             key_store: (!self.master_keys.is_empty()).then(|| KeyStoreAccess {
                 backend: key_connection.clone(),
+                url: format!("s3://keys/{}", self.key_store_prefix),
                 master_keys: create_master_keys(&self.master_keys),
             }),
             log_store_connector: Some(zone_connections.create_connector()),

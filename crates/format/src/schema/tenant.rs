@@ -1,12 +1,18 @@
 //! The messages of a key store.
 
 use super::{Wire, convert_field, require_field};
-use crate::{FormatError, KeyId, MasterKeyRecord, TenantRecord, TenantState};
+use crate::{FormatError, KeyId, KeyStoreBinding, MasterKeyRecord, TenantRecord, TenantState};
 
 define_message!(MasterKeyRecord => MasterKeyMessage {
     #[prost(fixed64, tag = "1")] nonce: u64,
     #[prost(fixed64, tag = "2")] key_id: u64,
     #[prost(fixed64, repeated, tag = "3")] previous_key_ids: Vec<u64>,
+    #[prost(fixed64, tag = "190")] store_id: u64,
+});
+
+define_message!(KeyStoreBinding => KeyStoreBindingMessage {
+    #[prost(fixed64, tag = "1")] store_id: u64,
+    #[prost(string, tag = "2")] url: String,
 });
 
 define_message!(TenantRecord => TenantMessage {

@@ -136,7 +136,7 @@ impl EncryptionSettings {
             !is_same_endpoint || get_bucket_name(url) != get_bucket_name(store_url),
             "--key-store needs a bucket of its own: a copy or an old version of that of --store would undo `tenant destroy`"
         );
-        Ok(Some(KeyStoreAccess { backend, master_keys: self.load_master_keys().await? }))
+        Ok(Some(KeyStoreAccess { backend, url: normalize(url), master_keys: self.load_master_keys().await? }))
     }
 }
 
