@@ -25,10 +25,18 @@ missing for a while must not be mistaken for damage, since damage lets an operat
 
 ## The cache
 
-The cache has 8 bytes of checksum for each block, and a hit should cost about 2 µs. An AEAD would need 16 bytes for its tag and a nonce for each entry, and
-`aws-lc-rs` verifies no shorter tag. The checksum was already an AEGIS MAC, so a tenant's blocks use it as a synthetic IV for an AEGIS keystream, both
-under keys of the tenant. That is the SIV construction, composed here from the `aegis` crate's primitives; it has had no external review. A forgery succeeds
-with probability 2^-64 for each read. The keys do not depend on the process, so a hand-over passes ciphertext.
+A hit should cost about 2 µs, and the index of 0.4.0 has 8 bytes of checksum for each block. An AEAD needs 16 for its tag, and a nonce that never repeats.
+
+| Option | Result |
+|---|---|
+| The AEGIS checksum as a synthetic IV for an AEGIS keystream | Built first, since it fits in 8 bytes. Removed: it was our own composition, without review, and had a 64-bit tag |
+| AES-GCM with the block's location as the nonce | A restored bucket reuses pack ids, so nonces would repeat |
+| AES-GCM-SIV with that nonce | Safe, but its tag alone takes 970 ns per block ([measured](cache.md)) |
+| AES-GCM with random nonces | Limits a key to 2^32 blocks, which is 16 TiB of inserts |
+| **AES-GCM with a counter, under an HKDF key for each random salt** | Chosen. Two loads of a tenant's keys repeat a nonce only if their 64-bit salts are equal and their 64-bit counters, which start at random, overlap |
+
+The salt and the tag take 24 bytes for each encrypted block, in an array and a file of their own. Plaintext entries keep their format and their
+AEGIS MAC, so the cache of 0.4.0 stays warm in an upgrade. An entry does not depend on the process, so a hand-over passes ciphertext.
 
 ## Write journals
 

@@ -1,4 +1,5 @@
-//! Segments striped over the files of one directory, one file for the header and the records, and one for the origins.
+//! Segments striped over the files of one directory, one file for the header and the records, and one each for the tags
+//! and the origins.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
@@ -10,7 +11,7 @@ use parking_lot::RwLock;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, FileType, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::index::RECORD_SIZE;
+use crate::index::{RECORD_SIZE, TAG_SIZE};
 use crate::layout::{Layout, ORIGIN_SIZE};
 use crate::persistence::HEADER_SIZE;
 use crate::{Area, BLOCK_SIZE, CacheStorage, Position, StoreVersion};
@@ -35,6 +36,7 @@ struct Directory {
     data_files: Vec<File>,
     /// The header shares a filesystem block with the first records, so it can be written on a full filesystem.
     index_file: File,
+    tag_file: File,
     origin_file: File,
     read_flags: ReadWriteFlags,
 }
@@ -60,9 +62,11 @@ impl Directory {
         let data_files = (0..FILE_COUNT).map(open_data_file).collect::<io::Result<_>>()?;
         let index_length = HEADER_SIZE as u64 + compute_offset(layout, layout.segment_count, RECORD_SIZE);
         let index_file = open_private_file(&handle, "index.cache", index_length)?;
+        let tag_file =
+            open_private_file(&handle, "tags.cache", compute_offset(layout, layout.segment_count, TAG_SIZE))?;
         let origin_length = compute_offset(layout, layout.segment_count, ORIGIN_SIZE);
         let origin_file = open_private_file(&handle, "origins.cache", origin_length)?;
-        Ok(Self { handle, data_files, index_file, origin_file, read_flags })
+        Ok(Self { handle, data_files, index_file, tag_file, origin_file, read_flags })
     }
 
     fn is_deleted(&self) -> bool {
@@ -151,7 +155,8 @@ impl FileStorage {
     }
 
     fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
-        let Directory { data_files, index_file, origin_file, .. } = directory.ok_or(ErrorKind::StorageFull)?;
+        let Directory { data_files, index_file, tag_file, origin_file, .. } =
+            directory.ok_or(ErrorKind::StorageFull)?;
         let index = position.segment_index;
         let (file, start) = match position.area {
             Area::Data => (
@@ -159,6 +164,7 @@ impl FileStorage {
                 compute_offset(self.layout, index / FILE_COUNT, BLOCK_SIZE),
             ),
             Area::Records => (index_file, HEADER_SIZE as u64 + compute_offset(self.layout, index, RECORD_SIZE)),
+            Area::Tags => (tag_file, compute_offset(self.layout, index, TAG_SIZE)),
             Area::Origins => (origin_file, compute_offset(self.layout, index, ORIGIN_SIZE)),
             Area::Header => (index_file, 0),
         };

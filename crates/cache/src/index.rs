@@ -1,23 +1,29 @@
 //! The map from an entry's fingerprint to its address and checksums.
 //!
 //! It is a chained hash table in two fixed arrays, of 28 bytes for each block of the cache, whatever the entries' sizes.
+//! A third has 24 bytes for each encrypted block.
 //! The arrays are allocated zeroed, so their pages become resident only when they are used.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-use bytemuck::{Pod, Zeroable, zeroed_slice_box};
+use bytemuck::{Pod, Zeroable, cast, zeroed_slice_box};
 
+use crate::cipher::BlockTag;
+use crate::encrypted::Encryption;
 use crate::layout::scale_hash;
 use crate::{MAX_FRAME_BLOCKS, Mutex};
 
 const SHARD_COUNT: usize = 256;
 pub(crate) const RECORD_SIZE: usize = size_of::<Record>();
+pub(crate) const TAG_SIZE: usize = size_of::<BlockTag>();
 
 /// Describes one block in the storage, in native byte order. Only `checksum` is used after an entry's first block.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Record {
+    /// For an encrypted block, its counter.
     pub checksum: u64,
     pub fingerprint: u64,
     pub secret_id: u32,
@@ -42,6 +48,9 @@ struct Node {
     key_tag: AtomicU8,
 }
 
+/// A [`BlockTag`] in memory.
+type TagWords = [AtomicU64; TAG_SIZE / 8];
+
 /// A block's address plus 1, or 0 at the end of a chain.
 type Link = AtomicU32;
 
@@ -59,30 +68,40 @@ pub(crate) struct Shard {
 pub(crate) struct Entry<'a> {
     pub address: u32,
     nodes: &'a [Node],
+    tags: &'a OnceLock<Box<[TagWords]>>,
+}
+
+/// What verifies consecutive blocks of an entry.
+pub(crate) enum Verifier {
+    /// Each of the first `checksums` is that of a block.
+    Plaintext {
+        secret_index: u8,
+        checksums: [u64; MAX_FRAME_BLOCKS as usize],
+    },
+    Encrypted(Encryption),
 }
 
 impl Entry<'_> {
-    pub fn get_secret_index(&self) -> u8 {
-        self.nodes[0].secret_index.load(Relaxed)
-    }
-
-    pub fn get_key_tag(&self) -> u8 {
-        self.nodes[0].key_tag.load(Relaxed)
-    }
-
-    /// The result starts with the checksums of `block_count` blocks from `first_block`, if the entry has them all.
-    pub fn get_checksums(&self, first_block: usize, block_count: usize) -> Option<[u64; MAX_FRAME_BLOCKS as usize]> {
-        let mut checksums = [0; MAX_FRAME_BLOCKS as usize];
-        for (checksum, node) in checksums.iter_mut().zip(self.nodes.get(first_block..)?.get(..block_count)?) {
-            *checksum = node.checksum.load(Relaxed);
+    /// Returns `None` unless the entry has all `block_count` blocks from `first_block`.
+    pub fn get_verifier(&self, first_block: usize, block_count: usize) -> Option<Verifier> {
+        let words = self.nodes.get(first_block..)?.get(..block_count)?.iter().map(|node| node.checksum.load(Relaxed));
+        let key_tag = self.nodes[0].key_tag.load(Relaxed);
+        if key_tag != 0 {
+            let tags = self.tags.get()?[self.address as usize + first_block..].iter();
+            let tags = tags.map(|tag| cast(tag.each_ref().map(|word| word.load(Relaxed))));
+            return Some(Verifier::Encrypted(Encryption { key_tag, blocks: words.zip(tags).collect() }));
         }
-        Some(checksums)
+        let mut checksums = [0; MAX_FRAME_BLOCKS as usize];
+        checksums.iter_mut().zip(words).for_each(|(checksum, word)| *checksum = word);
+        Some(Verifier::Plaintext { secret_index: self.nodes[0].secret_index.load(Relaxed), checksums })
     }
 }
 
 pub(crate) struct Index {
     /// By block address.
     nodes: Box<[Node]>,
+    /// By block address. The first encrypted entry allocates it.
+    tags: OnceLock<Box<[TagWords]>>,
     buckets: Box<[Link]>,
     bucket_count: u32,
     shards: Box<[Shard]>,
@@ -93,6 +112,7 @@ impl Index {
         let bucket_count = block_count.max(1);
         Self {
             nodes: zeroed_slice_box(block_count as usize),
+            tags: OnceLock::new(),
             buckets: zeroed_slice_box(bucket_count as usize),
             bucket_count,
             shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
@@ -123,7 +143,8 @@ impl Index {
             let address = link.load(Relaxed).checked_sub(1)?;
             let nodes = &self.nodes[address as usize..];
             if nodes[0].fingerprint.load(Relaxed) == fingerprint {
-                return Some((Entry { address, nodes: &nodes[..nodes[0].block_count.load(Relaxed).into()] }, link));
+                let nodes = &nodes[..nodes[0].block_count.load(Relaxed).into()];
+                return Some((Entry { address, nodes, tags: &self.tags }, link));
             }
             link = &nodes[0].next;
         }
@@ -133,6 +154,13 @@ impl Index {
     pub fn find_entry<T>(&self, fingerprint: u64, inspect: impl FnOnce(Entry<'_>) -> Option<T>) -> Option<T> {
         let _guard = self.get_shard(fingerprint).block_count.lock();
         inspect(self.search_chain(fingerprint)?.0)
+    }
+
+    /// Precedes the insertion of encrypted entries, for which the caller has reserved the blocks from `address`.
+    pub fn store_tags(&self, address: u32, tags: &[BlockTag]) {
+        let words =
+            self.tags.get_or_init(|| zeroed_slice_box(self.nodes.len()))[address as usize..].as_flattened().iter();
+        words.zip(bytemuck::cast_slice(tags)).for_each(|(word, value)| word.store(*value, Relaxed));
     }
 
     /// Links the entry that starts at `records[0]`, unless its fingerprint is present or its length is invalid.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::index::RECORD_SIZE;
+use crate::index::{RECORD_SIZE, TAG_SIZE};
 use crate::{Area, BLOCK_SIZE, MAX_FRAME_BLOCKS, Position};
 
 /// One bit of a `u64` for each.
@@ -43,6 +43,10 @@ impl Layout {
 
     pub fn locate_record(self, address: u32) -> Position {
         self.locate_item(Area::Records, RECORD_SIZE, address)
+    }
+
+    pub fn locate_tag(self, address: u32) -> Position {
+        self.locate_item(Area::Tags, TAG_SIZE, address)
     }
 
     pub fn locate_origin(self, address: u32) -> Position {

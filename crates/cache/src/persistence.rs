@@ -16,6 +16,7 @@ use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, cast_slice_mut};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::checksum::Secret;
+use crate::cipher::BlockTag;
 use crate::index::Record;
 use crate::{Area, Cache, Position};
 
@@ -121,6 +122,11 @@ impl SavedCache {
             records.fill(Record::zeroed());
             // The records of a partly filled segment can end early. Those that were read are usable.
             let _ = cache.storage.read(layout.locate_record(address), cast_slice_mut(&mut records));
+            if records.iter().any(|record| record.key_tag != 0) {
+                let mut tags = vec![BlockTag::zeroed(); records.len()];
+                let _ = cache.storage.read(layout.locate_tag(address), cast_slice_mut(&mut tags));
+                cache.tables.index.store_tags(address, &tags);
+            }
             let kind = cache.link_records(address, &records, find_secret_index);
             cache.allocator.lock().adopt_segment(&cache.tables, segment_index, kind);
         }

@@ -9,7 +9,8 @@ use rustc_hash::FxHashMap;
 
 use crate::allocator::EntryKind;
 use crate::checksum::EntryKey;
-use crate::encrypted::{Encryption, decrypt_blocks};
+use crate::encrypted::Encryption;
+use crate::index::TAG_SIZE;
 use crate::persistence::FORMAT_VERSION;
 use crate::{BLOCK_SIZE, Cache, LocalCipher, NewEntry};
 
@@ -68,9 +69,9 @@ impl Retention {
             return false;
         };
         buffer.copy_from_slice(blocks);
-        encryption.is_none_or(|Encryption { key_tag, checksums }| {
-            buffer.len().is_multiple_of(BLOCK_SIZE)
-                && decrypt_blocks(ciphers, (key_tag, &checksums[first_block..]), (key, first_block), buffer)
+        encryption.is_none_or(|Encryption { key_tag, blocks }| {
+            let encryption = Encryption { key_tag, blocks: blocks[first_block..][..buffer.len() / BLOCK_SIZE].into() };
+            buffer.len().is_multiple_of(BLOCK_SIZE) && encryption.decrypt_blocks(ciphers, key, first_block, buffer)
         })
     }
 }
@@ -95,10 +96,10 @@ impl Cache {
                 encoded.put_uint_le(entry.len() as u64, LENGTH_SIZE);
                 encoded.put_u8(encryption.as_ref().map_or(0, |encryption| encryption.key_tag));
                 encoded.put_slice(&entry);
-                encryption
-                    .into_iter()
-                    .flat_map(|encryption| encryption.checksums)
-                    .for_each(|checksum| encoded.put_u64_le(checksum));
+                for (counter, tag) in encryption.into_iter().flat_map(|encryption| encryption.blocks) {
+                    encoded.put_u64_le(counter);
+                    encoded.put_slice(bytemuck::bytes_of(&tag));
+                }
             }
         }
         encoded
@@ -117,8 +118,11 @@ impl Cache {
                     let length = usize::try_from(length).ok().filter(|&length| length <= encoded.len())?;
                     let (entry, mut encryption) = (self.prepare_entry(key, &[encoded.split_to(length)]), None);
                     if key_tag != 0 {
-                        let checksums = (0..length / BLOCK_SIZE).map(|_| encoded.try_get_u64_le().ok());
-                        encryption = Some(Encryption { key_tag, checksums: checksums.collect::<Option<_>>()? });
+                        let blocks = (0..length / BLOCK_SIZE).map(|_| {
+                            let (counter, mut tag) = (encoded.try_get_u64_le().ok()?, [0; TAG_SIZE]);
+                            encoded.try_copy_to_slice(&mut tag).ok().map(|()| (counter, bytemuck::cast(tag)))
+                        });
+                        encryption = Some(Encryption { key_tag, blocks: blocks.collect::<Option<_>>()? });
                     }
                     entries.extend(entry.map(|entry| NewEntry { encryption, ..entry }));
                 }

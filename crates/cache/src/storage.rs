@@ -10,6 +10,8 @@ pub enum Area {
     Data,
     /// One index record for each of a segment's blocks.
     Records,
+    /// The salt and the authentication tag of each of a segment's encrypted blocks.
+    Tags,
     /// The pack of each of a segment's blocks.
     Origins,
     /// What [`crate::Cache::save`] writes. Its `segment_index` is 0.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wakedisk_cache::{Cache, LocalCipher, NewFrame};
+use wakedisk_cache::{Cache, LocalCipher, NewFrame, StoreVersion};
 
 use crate::{BLOCK_SIZE, MIB, create_memory_cache, list_files, make_frame, make_key, open_cache};
 
@@ -10,7 +10,7 @@ const BLOCK_COUNT: usize = 4;
 
 /// All of them have the same id, and therefore the same tag in an entry.
 fn create_cipher(secret: u8) -> Arc<LocalCipher> {
-    Arc::new(LocalCipher::new(9, &[secret; 32], &[secret + 100; 32]))
+    Arc::new(LocalCipher::new(9, &[secret; 32]))
 }
 
 fn insert_frame(cache: &Cache, sequence: u64, cipher: Option<Arc<LocalCipher>>) {
@@ -71,4 +71,18 @@ fn retained_entries_pass_to_the_next_process_as_ciphertext() {
     assert_eq!([0, 1].map(|sequence| has_plaintext(&retained, sequence)), [true, false]);
     next.insert_retained(1, retained.into());
     assert!(is_hit(&next, 0, &[]) && is_hit(&next, 1, &[1]));
+}
+
+#[test]
+fn next_process_restores_encrypted_and_plaintext_entries_of_one_segment() {
+    let (previous, storage) = create_memory_cache(16 * MIB);
+    let create_frame = |sequence| {
+        let (key, cipher) = (make_key(1, sequence), (sequence % 3 == 1).then(|| create_cipher(1)));
+        NewFrame { key, parts: vec![make_frame(&key, BLOCK_COUNT)], cipher }
+    };
+    previous.insert_frames(1, false, &Vec::from_iter((0..100).map(create_frame)));
+    previous.save(StoreVersion { log_id: 1, nonce: 1 });
+    let next = Arc::new(Cache::with_storage(storage, 16 * MIB));
+    assert!(!next.find_saved().unwrap().restore_batch());
+    assert!((0..100).all(|sequence| is_hit(&next, sequence, &[1])));
 }

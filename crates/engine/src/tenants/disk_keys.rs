@@ -51,9 +51,8 @@ impl TenantKeys {
     /// `keys` has an element at `active_index`.
     pub fn new(name: TenantName, keys: Vec<Arc<SecretKey>>, active_index: usize) -> Arc<Self> {
         let (first, active) = (&keys[0], keys[active_index].clone());
-        let (id, mac_secret, stream_secret) =
-            (first.id(), first.derive_secret("local mac"), first.derive_secret("local stream"));
-        let local_cipher = Arc::new(LocalCipher::new(id.0, &mac_secret, &stream_secret));
+        let id = first.id();
+        let local_cipher = Arc::new(LocalCipher::new(id.0, &first.derive_secret("cache")));
         let data_keys = DataKeys { all: keys, active }.into();
         Arc::new(Self { name, id, local_cipher, data_keys, status: watch::Sender::default() })
     }
