@@ -4,6 +4,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_engine::EngineError;
 
 use crate::fixture::{BLOCK_BYTES, Cluster, DISK_SIZE, Image, Journal, parse_name};
+use crate::stored_objects::read_head;
 
 #[tokio::test(start_paused = true)]
 async fn restores_unflushed_writes_and_size_of_awake_snapshot() {
@@ -61,20 +62,24 @@ async fn ends_the_attachment_on_restore_and_resize_but_not_on_snapshot_or_compac
     let (host, name) = (cluster.start_host().await, parse_name("disk"));
     let image = host.create_filled_disk("disk", 200).await;
     host.update_disk("disk", &image, 0..150).await;
-    for operation in ["compact", "snapshot", "resize", "restore"] {
-        let journal = Journal::start(&*host.wake_disk("disk").await);
-        host.engine.suspend_disk(&name).await.unwrap();
-        if matches!(operation, "resize" | "restore") {
-            host.engine.end_attachment(&name, None, false).await.unwrap();
+    for (operation, is_kept) in [("compact", true), ("snapshot", true), ("resize", false), ("restore", false)] {
+        let disk = host.wake_disk("disk").await;
+        let journal = Journal::start(&disk);
+        // A suspended disk refuses a resize and a restore.
+        if is_kept {
+            host.engine.suspend_disk(&name).await.unwrap();
+        } else {
+            host.sleep_disk("disk").await;
         }
+        assert_eq!(read_head(&cluster, "disk").attachment_id, disk.attachment_id());
         match operation {
             "compact" => assert!(host.collect_garbage().await.moved_bytes > 0),
             "snapshot" => host.create_snapshot("disk", "snapshot").await,
             "resize" => drop(host.engine.resize_disk(&name, 2 * DISK_SIZE).await.unwrap()),
             _ => drop(host.engine.restore_snapshot(&name, &parse_name("snapshot")).await.unwrap()),
         }
-        let is_resumed = journal.resume_disk(&host).await.is_ok();
-        assert_eq!(is_resumed, matches!(operation, "compact" | "snapshot"), "operation={operation}");
+        assert_eq!(read_head(&cluster, "disk").attachment_id == disk.attachment_id(), is_kept, "operation={operation}");
+        assert_eq!(journal.resume_disk(&host).await.is_ok(), is_kept, "operation={operation}");
         host.sleep_disk("disk").await;
     }
 }

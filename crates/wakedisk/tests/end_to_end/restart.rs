@@ -194,6 +194,8 @@ async fn sigterm_waits_for_the_store() {
     let end_outage = async {
         let is_waiting = async || host.get_process().read_log_tail().contains("still shutting down");
         wait_until("a report of the stalled shutdown", is_waiting).await;
+        // No saved header may replace the journal before its writes are durable.
+        assert_eq!(host.list_journals(), [crate::crash::find_journal(&host, &attachment)]);
         control.clear_faults().await.unwrap();
     };
     assert!(tokio::join!(host.terminate(), end_outage).0.unwrap().success());
