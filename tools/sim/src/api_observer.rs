@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use reqwest::{Request, Response};
+use tokio::time::Instant;
 use tower::ServiceExt;
 use wakedisk_api::{
     AUTO_HOST, ApiError, CHECKS_PEERS_HEADER, DEADLINE_HEADER, ErrorKind, FORWARDED_HEADER, ForkRequest, HostTime,
@@ -161,6 +162,10 @@ pub async fn serve_request(
         Some(ErrorKind::Unauthorized | ErrorKind::UnknownRoute | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
         // The log of a share is deleted once any host has recovered it.
         Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",
+        Some(ErrorKind::QuotaExceeded) => {
+            world.recorder.add_count("quota.refused", 1);
+            world.quota.is_some()
+        }
         Some(_) => true,
     };
     if !is_expected {
@@ -179,7 +184,7 @@ pub async fn observe_disk_request<T: Send + 'static>(
     closed: impl Future<Output = ()>,
 ) -> Option<(T, Option<ApiError>)> {
     let trace = Arc::new(begin_trace(host, record, &kind));
-    let started_at = record.oracle.lock().advance_time();
+    let (started_at, start_time) = (record.oracle.lock().advance_time(), Instant::now());
     let sleep_count = u64::from(matches!(kind, DiskRequest::Sleep { may_discard_unflushed: true, .. }));
     record.pending_sleep_count.fetch_add(sleep_count, Relaxed);
     let wake_count = u64::from(matches!(kind, DiskRequest::Wake { .. } | DiskRequest::Resume(_)));
@@ -191,7 +196,10 @@ pub async fn observe_disk_request<T: Send + 'static>(
             record.pending_sleep_count.fetch_sub(sleep_count, Relaxed);
             *host.pending_wake_counts.lock().entry(record.name.clone()).or_default() -= wake_count;
             let must_exist = record.oracle.lock().must_exist_since(started_at);
-            if let Err(error) = check_result(world, host, record, kind, &trace, error.as_ref(), must_exist) {
+            let is_key_error =
+                error.as_ref().is_some_and(|error| is_key_error_expected(world, record, error, start_time));
+            let context = ResultContext { must_exist, is_key_error };
+            if let Err(error) = check_result(world, host, record, kind, &trace, error.as_ref(), context) {
                 world.report_failure(record, error);
             }
         }
@@ -230,7 +238,23 @@ fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> Req
     trace
 }
 
-/// Checks a request that has finished. `must_exist` is whether the disk existed throughout.
+/// What has held while a request ran.
+struct ResultContext {
+    /// The disk existed throughout.
+    must_exist: bool,
+    /// A fault of the disk's key explains the request's error.
+    is_key_error: bool,
+}
+
+/// Returns whether `attachment_id` has slept, and a sleep request, a drain or a disabled tenant explains that.
+fn has_slept(world: &World, record: &DiskRecord, attachment_id: AttachmentId) -> bool {
+    let has_cause = record.sleep_count.load(Relaxed) > 0
+        || world.hosts.lock().iter().any(|host| host.has_drained.load(Relaxed))
+        || has_tenant_been_disabled(world, record);
+    has_cause && record.slept_attachment_ids.lock().contains(&attachment_id)
+}
+
+/// Checks a request that has finished.
 fn check_result(
     world: &Arc<World>,
     host: &Host,
@@ -238,10 +262,11 @@ fn check_result(
     kind: DiskRequest,
     trace: &RequestTrace,
     error: Option<&ApiError>,
-    must_exist: bool,
+    ResultContext { must_exist, is_key_error }: ResultContext,
 ) -> anyhow::Result<()> {
     let edit = trace.edit.lock().take().map(OpenEdit::finish);
-    let mut may_have_effect = !error.is_some_and(|error| error.message.contains("is awake on"));
+    let mut may_have_effect =
+        !error.is_some_and(|error| error.message.contains("is awake on") || error.kind == ErrorKind::QuotaExceeded);
     match (kind, error, edit) {
         // A wake that opened the disk has ended its attempt by binding a socket.
         (DiskRequest::Wake { .. } | DiskRequest::Resume(_), None, _) => may_have_effect = false,
@@ -252,10 +277,8 @@ fn check_result(
             let is_expected = may_have_ended
                 || host.sockets.journals.is_impaired(attachment_id)
                 || error.message.contains("lacks completed writes") && world.has_journal_overflowed(&host.name)
-                || is_key_error_expected(world, record, error)
-                || record.sleep_count.load(Relaxed) > 0
-                || error.message.contains("was woken, slept or changed") && has_tenant_been_disabled(world, record)
-                || world.hosts.lock().iter().any(|host| host.has_drained.load(Relaxed))
+                || is_key_error
+                || has_slept(world, record, attachment_id)
                 || error.kind == ErrorKind::Busy && host.may_refuse_wakes.load(Relaxed);
             ensure!(is_expected, "the resumption of an intact journal and disk failed: {error:?}");
         }
@@ -265,12 +288,12 @@ fn check_result(
                 ErrorKind::Conflict | ErrorKind::NotFound => !must_exist,
                 ErrorKind::HostUnavailable => is_placed || host.may_refuse_wakes.load(Relaxed),
                 ErrorKind::HostUnreachable => is_placed || error.message.contains("has been replaced"),
-                _ => is_key_error_expected(world, record, error),
+                _ => is_key_error,
             };
             ensure!(is_expected, "{mode:?} wake failed: {error:?}");
             // If this wake ended an attachment, the wake or deletion that defeated it would have done so too. A key can
             // vanish after that step, though.
-            may_have_effect = mode == WakeMode::Force && is_key_error_expected(world, record, error);
+            may_have_effect = mode == WakeMode::Force && is_key_error;
         }
         (DiskRequest::Sleep { attachment_id, .. }, ..) => {
             world.recorder.record_event(if error.is_none() { "sleep.succeeded" } else { "sleep.failed" }, &record.name);
@@ -313,6 +336,7 @@ async fn observe_drain<T: Send + 'static>(
                 && world.may_have_lost_writes(&host.name, record, ended_counts.get(index).copied().unwrap_or(0))
         })
     };
+    let start_time = Instant::now();
     let result = host.run_request(trace.clone(), call, closed).await?;
     let may_be_undone = host.started_undo_count.load(Relaxed) != undo_count;
     match &result.1 {
@@ -330,7 +354,8 @@ async fn observe_drain<T: Send + 'static>(
         Some(error) if error.kind == ErrorKind::UnflushedWrites && may_have_lost_writes(error) => {
             world.recorder.add_count("drain.unflushed_writes", 1);
         }
-        Some(error) if world.get_disks().iter().any(|record| is_key_error_expected(world, record, error)) => {}
+        Some(error)
+            if world.get_disks().iter().any(|record| is_key_error_expected(world, record, error, start_time)) => {}
         Some(error) => world.recorder.record_failure(format!("the drain of {} failed: {error:?}", host.name)),
     }
     Some(result)

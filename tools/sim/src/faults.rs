@@ -17,7 +17,7 @@ pub use self::log_servers::{
     CopyDamage, ServerFleet, connect_log_servers, connect_server_copy, inject_server_faults, match_server_problems,
     wait_for_stream_cleanup,
 };
-pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, match_zone_problems};
+pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, list_descriptors, match_zone_problems};
 use crate::MAX_DELAY_MILLISECONDS;
 use crate::host::Host;
 use crate::scenario::generate_fault_rates;
@@ -82,7 +82,8 @@ enum Action {
 #[derive(Default)]
 pub struct Network {
     rules: Mutex<BTreeMap<u64, (Filter, Action)>>,
-    refused_delete_count: Mutex<u32>,
+    /// The DELETE requests that a rule has refused, by their first key.
+    refused_delete_counts: Mutex<BTreeMap<String, u32>>,
 }
 
 impl Network {
@@ -94,15 +95,16 @@ impl Network {
     /// Returns the most deletions that can have failed because a rule refused each of their attempts.
     pub fn count_failed_deletions(&self) -> u32 {
         const ATTEMPTS_PER_DELETION: u32 = 16;
-        *self.refused_delete_count.lock() / ATTEMPTS_PER_DELETION
+        self.refused_delete_counts.lock().values().map(|count| count / ATTEMPTS_PER_DELETION).sum()
     }
 
     fn intercept_request(&self, request: &Request<'_>) -> Option<Fault> {
         self.rules.lock().values_mut().filter(|(filter, _)| filter.is_match(request)).find_map(|(_, action)| {
             match action {
                 Action::Inject(fault) => {
-                    let is_refused_delete = request.method == Method::Delete && matches!(fault, Fault::Refuse(_));
-                    *self.refused_delete_count.lock() += u32::from(is_refused_delete);
+                    if request.method == Method::Delete && matches!(fault, Fault::Refuse(_)) {
+                        *self.refused_delete_counts.lock().entry(request.key.to_owned()).or_default() += 1;
+                    }
                     Some(fault.clone())
                 }
                 Action::PauseAfter(request_count @ 1.., ..) => {

@@ -98,7 +98,8 @@ impl Host {
                 }
                 let tokens =
                     AcceptedTokens::new(TokenTable::from_host_token(API_TOKEN.to_owned()).expect("the token is valid"));
-                host.router.get_or_init(|| wakedisk_host::build_router(daemon, tokens));
+                host.router.get_or_init(|| wakedisk_host::build_router(daemon.clone(), tokens));
+                world.quota.iter().for_each(|quota| daemon.set_quotas(quota.get_limits()));
                 return host;
             }
             host.process.crash();
@@ -177,6 +178,12 @@ impl Host {
     pub fn has_fault_since(&self, start_time: tokio::time::Instant) -> bool {
         let mut connections = self.zone_connections.0.iter().chain([&self.connection]);
         self.process.has_pause_since(start_time) || connections.any(|connection| connection.has_fault_since(start_time))
+    }
+
+    /// Like [`Self::has_fault_since`], for its requests to the key store.
+    pub fn has_key_store_fault_since(&self, start_time: tokio::time::Instant) -> bool {
+        self.process.has_pause_since(start_time)
+            || self.key_connection.as_ref().is_some_and(|connection| connection.has_fault_since(start_time))
     }
 
     fn get_world(&self) -> Arc<World> {

@@ -17,6 +17,7 @@ mod layout;
 mod lifecycle;
 mod operations;
 mod oracle;
+mod quota;
 mod recorder;
 mod request_trace;
 mod restore;

@@ -11,8 +11,8 @@ use az::StrictAs;
 use rand::RngCore;
 use tokio::time::{sleep, timeout};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_engine::{DiskName, Engine, EngineConfig, GcConfig, WakeMode};
-use wakedisk_format::{DiskId, Head, keys};
+use wakedisk_engine::{DiskName, EngineConfig, GcConfig, WakeMode};
+use wakedisk_format::{DiskId, Head, PackId, PackPosition, keys};
 use wakedisk_store::StoreError;
 
 use crate::fork_chain::EngineHost;
@@ -78,18 +78,35 @@ fn create_refusal() -> Fault {
     Fault::Refuse(StoreError::Unavailable("the store is stopped".to_owned()))
 }
 
-async fn verify_disks(engine: &Engine, images: &Images, removed_ids: &BTreeSet<DiskId>) -> anyhow::Result<()> {
-    let describe_packs = |id: &DiskId| format!("the packs in {} belong to no head", keys::format_packs_prefix(*id));
-    check_disks_except(engine, |problem| removed_ids.iter().any(|id| describe_packs(id) == problem)).await?;
-    for (name, expected) in images {
-        let disk = engine.wake_disk(name, WakeMode::Normal).await?;
-        ensure!(disk.read(0, DISK_SIZE).await? == *expected, "disk {name} differs from its writes");
-        engine.sleep_disk(name).await?;
-    }
-    Ok(())
-}
-
 impl RestorePhase<'_> {
+    /// Returns whether a compaction has stored the pack `key` after a restore had removed its disk.
+    fn is_late_pack(&self, key: &str) -> bool {
+        keys::parse_pack_key(key).is_some_and(|PackId { disk_id, position }| {
+            position.sequence >= PackPosition::FIRST_RECOVERY_SEQUENCE
+                && self.removed_ids.contains(&disk_id)
+                && !list_disk_ids(&self.store).contains(&disk_id)
+        })
+    }
+
+    async fn verify_disks(&self) -> anyhow::Result<()> {
+        let engine = &self.operator.engine;
+        let has_only_late_packs = |prefix: &str| {
+            let pack_keys = self.store.list_keys(prefix);
+            !pack_keys.is_empty() && pack_keys.iter().all(|key| self.is_late_pack(key))
+        };
+        let is_expected = |problem: &str| {
+            let prefix = problem.strip_prefix("the packs in ").and_then(|text| text.strip_suffix(" belong to no head"));
+            prefix.is_some_and(has_only_late_packs)
+        };
+        check_disks_except(engine, is_expected).await?;
+        for (name, expected) in &self.images {
+            let disk = engine.wake_disk(name, WakeMode::Normal).await?;
+            ensure!(disk.read(0, DISK_SIZE).await? == *expected, "disk {name} differs from its writes");
+            engine.sleep_disk(name).await?;
+        }
+        Ok(())
+    }
+
     async fn run_operation(&mut self, operation: RestoreOperation, new_name: DiskName) -> anyhow::Result<()> {
         use RestoreOperation::*;
         let (random, engine) = (self.random, self.operator.engine.clone());
@@ -189,17 +206,17 @@ async fn run_operations(random: &Random, recorder: &Recorder) -> anyhow::Result<
     }
     phase.restore_backup().await?;
     sleep(Duration::from_secs(5)).await;
-    verify_disks(&phase.operator.engine, &phase.images, &phase.removed_ids).await?;
+    phase.verify_disks().await?;
 
     // A host that has run through the restores still deletes garbage.
     for name in phase.images.keys() {
         phase.operator.engine.delete_disk(name).await?;
     }
-    let is_removed = |key: &String| keys::parse_pack_key(key).is_some_and(|id| phase.removed_ids.contains(&id.disk_id));
-    while !phase.store.list_keys("packs/").iter().all(is_removed) {
+    while !phase.store.list_keys("packs/").iter().all(|key| phase.is_late_pack(key)) {
         collect_garbage(&phase.collectors[0].engine).await?;
         sleep(Duration::from_secs(1)).await;
     }
+    recorder.add_count("restore.late_pack", phase.store.list_keys("packs/").len() as u64);
     Ok(())
 }
 

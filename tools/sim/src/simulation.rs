@@ -11,7 +11,7 @@ use wakedisk_format::keys;
 use crate::host::Host;
 use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, operations, restore, tenants};
+use crate::{FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, operations, quota, restore, tenants};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -67,6 +67,7 @@ async fn run_phases(world: &Arc<World>) {
     // Their timers would only cost time from here on.
     world.hosts.lock().iter().for_each(|host| host.process.crash());
     require_progress(world, "the final check", final_check::run_final_check(world)).await;
+    require_progress(world, "the use of the free quota", quota::check_free_quota(world)).await;
 }
 
 async fn spawn_periodically<F>(world: &Arc<World>, mean_milliseconds: u64, create_task: impl Fn(Arc<World>) -> F)

@@ -73,6 +73,9 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
     if let (Some(tenants), Some(disk_key), Some(new)) = (&world.tenants, keys::parse_head_key(key), new) {
         tenants.record_head(&disk_key.name, &Head::decode(key, new)?);
     }
+    if let (Some(quota), Some(disk_key), Some(new)) = (&world.quota, keys::parse_head_key(key), new) {
+        quota.check_head(disk_key, &Head::decode(key, new)?)?;
+    }
     match (KeyKind::from_key(key), old, new) {
         (_, None, None) => {}
         (KeyKind::Head | KeyKind::Descriptor, _, None) => anyhow::bail!("a swapped key was deleted"),
@@ -139,7 +142,12 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
     // Only that sleep clears the id of a live disk: an eviction, restore or resize draws another.
     let is_attachment_ended =
         new.state == DiskState::Live && new.attachment_id == 0.into() && new.attachment_id != old.attachment_id;
-    if let Some(record) = disk_name.and_then(|name| world.find_disk(&name))
+    let record = disk_name.and_then(|name| world.find_disk(&name));
+    let is_sleep = old.holder.is_some() && new.is_resumable && new.suspended_by.is_none();
+    if let Some(record) = record.as_ref().filter(|_| is_sleep || is_attachment_ended) {
+        record.slept_attachment_ids.lock().insert(old.attachment_id);
+    }
+    if let Some(record) = record
         && (name == "head.maintained"
             || (is_attachment_ended && (old.is_resumable || record.pending_sleep_count.load(Relaxed) > 0)))
     {

@@ -8,21 +8,21 @@ use anyhow::{bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::RngCore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{DiskName, Engine, EngineError, KeyStoreAccess, WakeMode};
 use wakedisk_format::{
-    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord, SecretKey,
-    SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
+    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, LogState, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord,
+    SecretKey, SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
 };
 
-use crate::faults::{Network, disrupt_all_requests, draw_fault_duration};
+use crate::faults::{Network, disrupt_all_requests, draw_fault_duration, list_descriptors};
 use crate::lifecycle::collect_garbage;
 use crate::world::{DiskRecord, World};
 use crate::{Connection, MemoryStore, Random};
 
 /// The only tenant whose record is ever lost or disabled.
-const VOLATILE_TENANT: &str = "volatile";
+pub const VOLATILE_TENANT: &str = "volatile";
 const KEY_STORE_URL: &str = "s3://keys";
 const SHARED_TENANT: &str = "shared";
 const TENANTS: [&str; 3] = [VOLATILE_TENANT, "stable", SHARED_TENANT];
@@ -30,6 +30,8 @@ const TENANTS: [&str; 3] = [VOLATILE_TENANT, "stable", SHARED_TENANT];
 const TAKEOVER_DELAY: Duration = Duration::from_secs(30);
 /// Exceeds the time for which a host uses an answer of the key store.
 const RECORD_DELAY: Duration = Duration::from_secs(3);
+/// How long before a request the key store may have given the answer that fails it.
+const KEY_ERROR_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Tenants {
     pub key_store: MemoryStore,
@@ -39,6 +41,8 @@ pub struct Tenants {
     /// The record of [`VOLATILE_TENANT`] while the key store lacks it.
     lost_record: Mutex<Option<Bytes>>,
     has_been_disabled: Mutex<bool>,
+    /// The end of the latest period without the key of [`VOLATILE_TENANT`], which may lie in the future.
+    key_returned_at: Mutex<Option<Instant>>,
     /// Each name whose head has ever had a tenant, with that tenant.
     disk_tenants: Mutex<BTreeSet<(DiskName, TenantName)>>,
 }
@@ -87,8 +91,8 @@ impl Tenants {
             key_store.set_object(&key, Some(encode_object(&key, &record)));
             store.set_object(&key, Some(encode_object(&key, &Marker)));
         }
-        let (network, lost_record, has_been_disabled, disk_tenants) = Default::default();
-        Self { key_store, network, master_key, lost_record, has_been_disabled, disk_tenants }
+        let (network, lost_record, has_been_disabled, key_returned_at, disk_tenants) = Default::default();
+        Self { key_store, network, master_key, lost_record, has_been_disabled, key_returned_at, disk_tenants }
     }
 
     pub fn create_access(&self, connection: Arc<Connection>) -> KeyStoreAccess {
@@ -123,17 +127,33 @@ pub fn choose_tenant(world: &World) -> Option<String> {
     world.random.choose_weighted(&[(volatile, 4), (stable, 2), (shared, 1), (None, 1)]).map(str::to_owned)
 }
 
-/// Returns whether `error`, which names the disk `record`, is due to a fault of that disk's own key.
-pub fn is_key_error_expected(world: &World, record: &DiskRecord, error: &ApiError) -> bool {
+/// Returns whether a fault of the key of the disk `record` explains `error`, the result of a request from `start_time`.
+pub fn is_key_error_expected(world: &World, record: &DiskRecord, error: &ApiError, start_time: Instant) -> bool {
     let Some(tenants) = &world.tenants else { return false };
-    let is_outage = match error.kind {
-        ErrorKind::KeyUnavailable => error.message.contains("cannot load the key of tenant"),
-        // Unlike a first takeover, the repair that follows a missing key does not wait for the log's servers or stores.
-        ErrorKind::LogUnavailable => true,
-        _ => return false,
-    };
     let disk_tenants = tenants.disk_tenants.lock();
-    disk_tenants.iter().any(|(name, tenant)| *name == record.name && (is_outage || tenant.as_str() == VOLATILE_TENANT))
+    let mut own_tenants = disk_tenants.iter().filter(|(name, _)| *name == record.name).map(|(_, tenant)| tenant);
+    let since = start_time - KEY_ERROR_LIFETIME;
+    match error.kind {
+        ErrorKind::KeyUnavailable if error.message.contains("cannot load the key of tenant") => {
+            own_tenants.next().is_some() && world.hosts.lock().iter().any(|host| host.has_key_store_fault_since(since))
+        }
+        ErrorKind::KeyUnavailable => {
+            own_tenants.any(|tenant| tenant.as_str() == VOLATILE_TENANT)
+                && tenants.key_returned_at.lock().is_some_and(|returned_at| returned_at >= since)
+        }
+        // Unlike a first takeover, the repair that follows a missing key does not wait for the log's servers or stores.
+        ErrorKind::LogUnavailable => own_tenants.next().is_some() && has_needed_repair(world, &record.name),
+        _ => false,
+    }
+}
+
+/// Returns whether the takeover of a log with servers or stores has left the disk `name` unreleased.
+fn has_needed_repair(world: &World, name: &DiskName) -> bool {
+    list_descriptors(&world.store, "logs/").iter().any(|log| {
+        let is_in_main_bucket = log.server_groups.is_empty() && log.lane_groups.is_empty();
+        let LogState::Recovered(outcome) = &log.state else { return false };
+        !is_in_main_bucket && outcome.damaged_disks.iter().any(|key| key.name == *name)
+    })
 }
 
 /// Returns whether the holder of `record` may have put it to sleep by itself, which it does for a disabled tenant.
@@ -170,6 +190,7 @@ async fn attempt_discard(world: &World) {
 async fn withhold_key(world: &World, tenants: &Tenants) {
     let (random, key) = (&world.random, format_tenant_key(&parse_tenant(VOLATILE_TENANT)));
     let (record, duration) = (tenants.get_volatile_record(), draw_fault_duration(random));
+    *tenants.key_returned_at.lock() = Some(Instant::now() + duration);
     match random.choose(&[None, Some(None), Some(Some(record.slice(..record.len() - 1)))]) {
         None => {
             world.recorder.record_event("fault.tenant_disabled", duration);
@@ -195,6 +216,7 @@ async fn withhold_key(world: &World, tenants: &Tenants) {
     }
     write_volatile_record(&tenants.key_store, &tenants.get_volatile_record(), TenantState::Enabled);
     *tenants.lost_record.lock() = None;
+    *tenants.key_returned_at.lock() = Some(Instant::now());
 }
 
 /// Injects faults of the key store, and rotates keys, until faults stop.

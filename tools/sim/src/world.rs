@@ -17,6 +17,7 @@ use crate::host::Host;
 use crate::layout::Layout;
 use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
+use crate::quota::AccountQuota;
 use crate::recorder::Recorder;
 use crate::scenario::{FIRST_TENANT_SEED, Scenario, has_log_servers};
 use crate::tenants::Tenants;
@@ -34,6 +35,8 @@ pub struct DiskRecord {
     pub pending_sleep_count: AtomicU64,
     /// All sleep requests that have reached a host.
     pub sleep_count: AtomicU64,
+    /// The attachments whose sleep or end a head has shown.
+    pub slept_attachment_ids: Mutex<BTreeSet<AttachmentId>>,
 }
 
 impl DiskRecord {
@@ -53,6 +56,7 @@ pub struct World {
     pub zone_networks: [Arc<Network>; LOG_STORE_COUNT],
     pub log_servers: Option<ServerFleet>,
     pub tenants: Option<Tenants>,
+    pub quota: Option<AccountQuota>,
     pub recorder: Recorder,
     /// Every process that was ever started, oldest first.
     pub hosts: Mutex<Vec<Arc<Host>>>,
@@ -72,8 +76,10 @@ impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
         let (scenario, store) = (Scenario::generate(seed, &random), MemoryStore::new());
+        let layout = Layout::generate(&random, scenario.has_large_records);
         let world = Arc::new(Self {
-            layout: Layout::generate(&random, scenario.has_large_records),
+            quota: AccountQuota::generate(seed, &random, &scenario, &layout),
+            layout,
             log_servers: has_log_servers(seed).then(|| ServerFleet::generate(&random)),
             tenants: (seed >= FIRST_TENANT_SEED).then(|| Tenants::generate(&random, &store)),
             scenario,
@@ -110,6 +116,7 @@ impl World {
             attachment_ids: Mutex::default(),
             pending_sleep_count: 0.into(),
             sleep_count: 0.into(),
+            slept_attachment_ids: Mutex::default(),
         });
         disks.push(record.clone());
         record

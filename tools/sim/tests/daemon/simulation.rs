@@ -52,6 +52,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "oracle.audit",
     "oracle.damage_reported",
     "oracle.undetermined_base",
+    "quota.refused",
     "restart.journal_kept",
     "resumption.refused",
     "fault.crash_during_resumption",

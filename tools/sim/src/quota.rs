@@ -1,0 +1,99 @@
+//! The quota of a seed. No change of a head exceeds it, and all that is free can be used once the faults have stopped.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use wakedisk_api::Quota;
+use wakedisk_engine::{Engine, EngineError};
+use wakedisk_format::{Account, DiskKey, DiskState, Head, QuotaAmount, Reservation};
+
+use crate::Random;
+use crate::audit::inspect_store;
+use crate::faults::CopyDamage;
+use crate::layout::Layout;
+use crate::scenario::{FIRST_TENANT_SEED, Scenario};
+use crate::tenants::VOLATILE_TENANT;
+use crate::world::World;
+
+/// One seed in this many has a quota.
+const SEED_INTERVAL: u64 = 4;
+
+pub struct AccountQuota {
+    account: Account,
+    limit: QuotaAmount,
+    iops: Option<NonZeroU64>,
+    /// What each head of the account uses.
+    amounts: Mutex<BTreeMap<DiskKey, QuotaAmount>>,
+}
+
+impl AccountQuota {
+    /// The limits admit the first disks, and at most one further disk.
+    pub fn generate(seed: u64, random: &Random, scenario: &Scenario, layout: &Layout) -> Option<Self> {
+        if !(seed + 1).is_multiple_of(SEED_INTERVAL) {
+            return None;
+        }
+        let account = match seed >= FIRST_TENANT_SEED && random.draw_bool(0.5) {
+            true => Account::Tenant(VOLATILE_TENANT.parse().expect("the name is valid")),
+            false => Account::Prefix("disk-".to_owned()),
+        };
+        let disk_count = scenario.disk_count as u64 + random.draw(0..2);
+        let size = (disk_count - 1) * layout.get_initial_size()
+            + random.choose(&[layout.get_initial_size(), layout.get_grown_size(), 1 << 40]);
+        let (limit, iops) = (QuotaAmount { disk_count, size }, NonZeroU64::new(random.choose(&[0, 0, 400])));
+        tracing::info!(%account, ?limit, iops, "the seed has a quota");
+        Some(Self { account, limit, iops, amounts: Mutex::default() })
+    }
+
+    pub fn get_limits(&self) -> BTreeMap<Account, Quota> {
+        let QuotaAmount { disk_count, size } = self.limit;
+        let quota = Quota { disks: Some(disk_count), size: Some(size), iops: self.iops, bandwidth: None };
+        [(self.account.clone(), quota)].into()
+    }
+
+    fn get_usage(&self) -> QuotaAmount {
+        self.amounts.lock().values().copied().sum()
+    }
+
+    /// Checks the usage after `head` was stored at `key`.
+    pub fn check_head(&self, key: DiskKey, head: &Head) -> anyhow::Result<()> {
+        let is_import_or_undelete = head.state == DiskState::Creating && head.reservation != Some(Reservation::Fork);
+        let is_counted = (head.state == DiskState::Live || is_import_or_undelete)
+            && self.account.contains(&key.name, head.get_tenant_name());
+        self.amounts.lock().insert(key, if is_counted { QuotaAmount::from_disk(head.size) } else { QuotaAmount::ZERO });
+        let usage = self.get_usage();
+        ensure!(usage.is_within(self.limit), "the usage {usage:?} of {} exceeds {:?}", self.account, self.limit);
+        Ok(())
+    }
+}
+
+/// Fills the quota on disks in a copy of the bucket, whose ledger may have grants of crashed hosts.
+pub async fn check_free_quota(world: &Arc<World>) {
+    let Some(quota) = &world.quota else { return };
+    let limit = QuotaAmount { size: u64::MAX, ..quota.limit };
+    let (account, free_count) = (quota.account.clone(), (limit - quota.get_usage()).disk_count);
+    let fill_quota = async move |engine: Arc<Engine>| {
+        engine.quotas.set_limits([(account.clone(), limit)].into());
+        let tenant = if let Account::Tenant(name) = &account { Some(name) } else { None };
+        let begin_import = async |index: u64| {
+            let name = format!("disk-filler-{index}").parse().expect("the name is valid");
+            engine.begin_tenant_import(&name, 512, tenant).await.map(drop)
+        };
+        for index in 0..free_count {
+            while let Err(error) = begin_import(index).await {
+                ensure!(matches!(error, EngineError::QuotaExceeded(_)), error);
+                sleep(Duration::from_secs(10)).await;
+            }
+        }
+        let result = begin_import(free_count).await;
+        ensure!(matches!(result, Err(EngineError::QuotaExceeded(_))), "an import beyond it returned {result:?}");
+        anyhow::Ok(())
+    };
+    if let Err(error) = inspect_store(world, world.store.copy(), CopyDamage::None, fill_quota).await {
+        world.recorder.record_failure(format!("the quota of {}: {error}", quota.account));
+    }
+}
