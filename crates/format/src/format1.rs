@@ -323,7 +323,7 @@ pub(crate) fn parse_descriptor(payload: &[u8]) -> Result<crate::LogDescriptor> {
             LogState::Sealing => crate::LogState::Sealing,
             LogState::Recovered { seals, damaged_disks } => {
                 let damaged_disks = damaged_disks.into_iter().map(convert_key).collect::<Result<_>>()?;
-                crate::LogState::Recovered(crate::RecoveryOutcome { seals, damaged_disks, released_epochs: Vec::new() })
+                crate::LogState::Recovered(crate::RecoveryOutcome { seals, damaged_disks, ..Default::default() })
             }
         },
         floors: descriptor.floors,

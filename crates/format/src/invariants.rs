@@ -171,6 +171,9 @@ impl Invariants for LogDescriptor {
                 seals.len() == floors.len() && seals.iter().zip(floors).all(|(seal, floor)| seal >= floor),
                 "seals {seals:?} are not at or above the floors {floors:?}"
             );
+            let damaged_disks = BTreeSet::from_iter(&outcome.damaged_disks);
+            let unlisted = outcome.archive.disks.iter().find(|key| !damaged_disks.contains(key));
+            ensure!(unlisted.is_none(), "the archived disk {unlisted:?} is not in damaged_disks");
         }
         Ok(())
     }

@@ -52,7 +52,9 @@ pub use ids::{
     SnapshotName, StreamIncarnation, TenantName, is_replica_name,
 };
 pub use invariants::Invariants;
-pub use log::{Claim, CommitEntry, CommitHeader, LogDescriptor, LogState, RecordId, RecoveryOutcome};
+pub use log::{
+    ARCHIVE_LANE, Claim, CommitEntry, CommitHeader, LogArchive, LogDescriptor, LogState, RecordId, RecoveryOutcome,
+};
 pub use log_servers::{
     BatchId, SERVER_GROUP_SIZES, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, decode_batch_index, encode_batch_index,
 };

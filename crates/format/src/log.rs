@@ -20,7 +20,26 @@ pub enum LogState {
     Recovered(RecoveryOutcome),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The lane of the main bucket that has the slots of a [`LogArchive`].
+pub const ARCHIVE_LANE: usize = 0xffff_ffff;
+
+/// Copies, in the main bucket, of the records that a takeover could not replay.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct LogArchive {
+    /// Those of [`RecoveryOutcome::damaged_disks`] of which `slots` have every record.
+    pub disks: Vec<DiskKey>,
+    /// In [`ARCHIVE_LANE`]. Its other slots are leftovers of other attempts.
+    pub slots: Vec<u64>,
+}
+
+impl LogArchive {
+    pub fn append(&mut self, other: Self) {
+        self.disks.extend(other.disks);
+        self.slots.extend(other.slots);
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RecoveryOutcome {
     /// The slot of the seal of each lane in the main bucket.
     pub seals: Vec<u64>,
@@ -28,6 +47,15 @@ pub struct RecoveryOutcome {
     pub damaged_disks: Vec<DiskKey>,
     /// The epochs with records in the log, whose heads no longer name it. Empty before release 0.4.0.
     pub released_epochs: Vec<DiskEpoch>,
+    /// Empty unless the log has lane groups or server groups.
+    pub archive: LogArchive,
+}
+
+impl RecoveryOutcome {
+    /// Iterates over the damaged disks whose repair reads the log's own lanes, log stores and log servers.
+    pub fn iter_unarchived_disks(&self) -> impl Iterator<Item = &DiskKey> {
+        self.damaged_disks.iter().filter(|key| !self.archive.disks.contains(key))
+    }
 }
 
 /// What the recoverer that last swapped a `Sealing` descriptor reports. No result depends on it.
@@ -125,6 +153,11 @@ impl LogDescriptor {
     /// `HoldUnlistedDisks`: that head may have been missing when the log was abandoned.
     pub fn is_damaged(&self, key: &DiskKey) -> bool {
         self.is_abandoned || self.is_listed_as_damaged(key)
+    }
+
+    pub fn get_archive(&self) -> Option<&LogArchive> {
+        let LogState::Recovered(outcome) = &self.state else { return None };
+        Some(&outcome.archive).filter(|archive| !archive.disks.is_empty())
     }
 
     pub fn is_listed_as_damaged(&self, key: &DiskKey) -> bool {

@@ -134,7 +134,9 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
 #[test]
 fn log_objects_round_trip_and_refuse_newer_versions() {
     let released_epochs = vec![DiskEpoch { disk_id: 1.into(), epoch: 2 }];
-    let outcome = RecoveryOutcome { seals: vec![0, 5], damaged_disks: vec![create_disk_key()], released_epochs };
+    let archive = wakedisk_format::LogArchive { disks: vec![create_disk_key()], slots: vec![7, u64::MAX] };
+    let outcome =
+        RecoveryOutcome { seals: vec![0, 5], damaged_disks: vec![create_disk_key()], released_epochs, archive };
     let mut head_generations = HeadGenerations::default();
     head_generations.set_generation(1, HeadGenerations::RELEASED);
     head_generations.set_generation(1 << 62, 9);
@@ -235,7 +237,7 @@ fn checks_invariants_on_reading() {
 
 #[test]
 fn checks_invariants_on_writing() {
-    let outcome = RecoveryOutcome { seals: vec![1], damaged_disks: Vec::new(), released_epochs: Vec::new() };
+    let outcome = RecoveryOutcome { seals: vec![1], ..RecoveryOutcome::default() };
     let descriptor = LogDescriptor { state: LogState::Recovered(outcome), floors: vec![2], ..LogDescriptor::default() };
     let overlapping = FragmentTable::from_iter([(0, create_location(0), Masks { stored: 1, live: 1 }); 2]);
     let overlapping = ChangeSet { zeroed: Vec::new(), fragments: overlapping };

@@ -4,6 +4,7 @@
 //! and that removing any one rule produces a counterexample.
 
 pub mod abandonment;
+pub mod archive;
 pub mod backup;
 pub mod check;
 pub mod forks;

@@ -366,6 +366,16 @@ fn maps_each_rule_of_encryption_to_an_engine_test() {
 }
 
 #[test]
+fn maps_each_rule_of_archive_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        archive;
+        ArchiveHeldRecords: "tenants::archives::held_flushes_survive_the_loss_of_all_log_servers_and_log_stores",
+        ArchiveRecordsAfterGaps: "tenants::archives::archives_a_record_that_a_late_checkpoint_makes_durable",
+        ArchiveOnlyIntactDisks: "tenants::archives::unreadable_record_keeps_the_streams_only_for_its_own_disk",
+    }
+}
+
+#[test]
 fn maps_each_rule_of_key_store_to_an_engine_test() {
     assert_engine_tests_exist! {
         key_store;

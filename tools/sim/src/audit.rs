@@ -6,6 +6,7 @@ use std::time::Duration;
 use wakedisk_block::{BlockDevice, BlockError};
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Disk, Engine, EngineConfig, EngineError, GcConfig, Peers, WakeMode};
+use wakedisk_test_support::{Fault, LogServerConnections, ZoneConnections};
 
 use crate::faults::{CopyDamage, connect_damaged_copy, connect_server_copy};
 use crate::guest::read_stamps;
@@ -37,7 +38,22 @@ where
     I: FnOnce(Arc<Engine>) -> F + Send + 'static,
     F: Future<Output = T> + Send,
 {
-    inspect_stores(world, store, world.tenants.as_ref().map(Tenants::copy_intact_store), server_damage, inspect)
+    let key_store = world.tenants.as_ref().map(Tenants::copy_intact_store);
+    inspect_stores(world, store, key_store, server_damage, |engine, _| inspect(engine))
+}
+
+/// The auditor's connections to its copies of the log stores and log servers.
+pub struct LogConnections {
+    zones: ZoneConnections,
+    servers: Option<LogServerConnections>,
+}
+
+impl LogConnections {
+    /// Makes all their data permanently unreachable.
+    pub fn destroy_all(&self) {
+        self.zones.0.iter().for_each(|zone| zone.set_interceptor(|_| Some(Fault::LoseRequest)));
+        self.servers.iter().for_each(|servers| servers.set_partitioned(true));
+    }
 }
 
 /// Like [`inspect_store`], with the caller's copy of the key store.
@@ -50,21 +66,22 @@ fn inspect_stores<T, I, F>(
 ) -> impl Future<Output = T> + Send + use<T, I, F>
 where
     T: Send + 'static,
-    I: FnOnce(Arc<Engine>) -> F + Send + 'static,
+    I: FnOnce(Arc<Engine>, LogConnections) -> F + Send + 'static,
     F: Future<Output = T> + Send,
 {
     let process = tracing::info_span!(parent: None, "auditor").in_scope(|| Process::new(world.random.draw_u64()));
     let connection = store.connect(world.random.draw_u64());
     connection.set_latency(1..4);
-    let zone_connections = connect_damaged_copy(world, &store);
+    let zones = connect_damaged_copy(world, &store);
+    let servers = connect_server_copy(world, &process, server_damage);
     let dependencies = Dependencies {
         key_store: world
             .tenants
             .as_ref()
             .zip(key_store)
             .map(|(tenants, store)| tenants.create_access(store.connect(0))),
-        log_store_connector: Some(zone_connections.create_connector()),
-        log_server_connector: connect_server_copy(world, &process, server_damage).map(|copy| copy.create_connector()),
+        log_store_connector: Some(zones.create_connector()),
+        log_server_connector: servers.as_ref().map(LogServerConnections::create_connector),
         backend: connection,
         cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
         environment: Arc::new(process.clone()),
@@ -80,7 +97,8 @@ where
     };
     let config = EngineConfig { host_name: "auditor".to_owned(), gc, ..EngineConfig::default() };
     let result = process.run(async move {
-        inspect(Engine::start(config, dependencies).await.expect("the auditor's store has no faults")).await
+        let engine = Engine::start(config, dependencies).await.expect("the auditor's store has no faults");
+        inspect(engine, LogConnections { zones, servers }).await
     });
     async move {
         let result = result.await.expect("the auditor does not crash");
@@ -140,9 +158,9 @@ pub fn start_audit(world: &Arc<World>, record: &Arc<DiskRecord>) {
     // Such audits take so long that they would overlap forever, and the end of the faults waits for all of them.
     let may_lose_key = !is_damaged && !may_wait && !world.faults_stopped.is_cancelled();
     let faulty_key_store = key_store.clone().filter(|_| may_lose_key && world.random.draw_bool(0.5));
-    world.tasks.spawn(inspect_stores(world, store, key_store, server_damage, async move |engine| {
+    world.tasks.spawn(inspect_stores(world, store, key_store, server_damage, async move |engine, connections| {
         if let Some(key_store) = faulty_key_store
-            && let Err(error) = run_without_key(&task_world, &engine, &key_store, &record).await
+            && let Err(error) = run_without_key(&task_world, &engine, &key_store, &connections, &record).await
         {
             return task_world.report_failure(&record, format!("audit of time {now} without the key: {error}"));
         }

@@ -16,6 +16,7 @@ use wakedisk_format::{
     SecretKey, SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
 };
 
+use crate::audit::LogConnections;
 use crate::faults::{Network, disrupt_all_requests, draw_fault_duration, list_descriptors};
 use crate::lifecycle::collect_garbage;
 use crate::world::{DiskRecord, World};
@@ -251,11 +252,12 @@ pub async fn inject_key_faults(world: Arc<World>) {
 }
 
 /// Removes the key of the disk `record` from an auditor's `key_store`, runs everything that could mistake that for
-/// damage, and returns the key. The audit that follows must find every flush.
+/// damage, destroys the log servers and log stores, and returns the key. The audit that follows must find every flush.
 pub async fn run_without_key(
     world: &World,
     engine: &Engine,
     key_store: &MemoryStore,
+    connections: &LogConnections,
     record: &DiskRecord,
 ) -> anyhow::Result<()> {
     let Some(tenant) = engine.get_disk_info(&record.name).await.ok().and_then(|info| info.details.tenant) else {
@@ -273,6 +275,7 @@ pub async fn run_without_key(
     let result = engine.abandon_logs(&format!("host-{}", world.random.draw(0..world.scenario.host_count))).await;
     ensure!(result.iter().all(Vec::is_empty), "a log was abandoned: {result:?}");
     collect_garbage(engine).await?;
+    connections.destroy_all();
     key_store.set_object(&key, bytes);
     sleep(RECORD_DELAY).await;
     Ok(())

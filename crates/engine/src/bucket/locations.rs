@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{CommitEntry, FormatError, LogId, RecordId, keys};
+use wakedisk_format::{ARCHIVE_LANE, CommitEntry, FormatError, LogId, RecordId, keys};
 
 use crate::error::EngineError;
 
@@ -14,6 +14,10 @@ pub(crate) struct SlotId {
 }
 
 impl SlotId {
+    pub fn in_archive(slot: u64) -> Self {
+        Self { lane: ARCHIVE_LANE, slot }
+    }
+
     pub fn format_key(self, log_id: LogId) -> String {
         keys::format_slot_key(log_id, self.lane, self.slot)
     }

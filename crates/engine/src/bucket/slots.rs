@@ -49,6 +49,12 @@ pub(crate) fn estimate_decoding_size(encoded: &[u8]) -> u64 {
     2 * Record::get_decompressed_size(encoded)
 }
 
+fn encode_commit(key: &str, header: &CommitHeader, records: Vec<Bytes>) -> Vec<Bytes> {
+    let header = encode_object(key, header);
+    let trailer = CommitHeader::encode_trailer(&header).into();
+    [header].into_iter().chain(records).chain([trailer]).collect()
+}
+
 pub(crate) struct SlotStore {
     store: Arc<Store>,
     pub(super) deleter: Arc<Deleter>,
@@ -76,10 +82,23 @@ impl SlotStore {
         group_ends: Vec<GroupEnds>,
     ) -> bool {
         let key = slot.format_key(log_id);
-        let header = encode_object(&key, &CommitHeader::Records { entries, ends, store_index: None, group_ends });
-        let trailer = CommitHeader::encode_trailer(&header).into();
-        let body = [header].into_iter().chain(records).chain([trailer]).collect();
+        let body =
+            encode_commit(&key, &CommitHeader::Records { entries, ends, store_index: None, group_ends }, records);
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
+    }
+
+    /// Like [`Self::create_commit`], for the slot `number` of the log's archive.
+    pub async fn create_archive_slot(
+        &self,
+        log_id: LogId,
+        number: u64,
+        entries: Vec<CommitEntry>,
+        records: Vec<Bytes>,
+    ) -> bool {
+        let key = SlotId::in_archive(number).format_key(log_id);
+        let header = CommitHeader::Records { entries, ends: Vec::new(), store_index: None, group_ends: Vec::new() };
+        let body = encode_commit(&key, &header, records);
+        matches!(self.store.create(Class::Control.into(), &key, body).await, WriteOutcome::Written(_))
     }
 
     /// Returns whether `slot` has a seal afterwards, which may be that of another recoverer, in another format.

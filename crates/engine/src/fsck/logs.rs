@@ -57,6 +57,7 @@ pub(super) async fn check_log(
     let checker = LogChecker { fsck, log_id, disks, is_data_verified };
     let mut errors = checker.check_slots().await.unwrap_or_else(|error| vec![error]);
     errors.extend(checker.check_servers().await);
+    errors.extend(checker.check_archive().await);
     errors.extend(checker.find_outdated_heads().await);
     errors.iter().map(|error| format!("commit log: {error}")).collect()
 }
@@ -150,6 +151,22 @@ impl LogChecker<'_> {
         problems.into_iter().filter(|problem| problem.is_current(&descriptor)).map(|problem| problem.error).collect()
     }
 
+    /// [`Self::check_slots`] reports a descriptor that cannot be read.
+    async fn check_archive(&self) -> Vec<EngineError> {
+        let Ok(stored) = self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await else {
+            return Vec::new();
+        };
+        let Some(archive) = stored.descriptor.get_archive() else { return Vec::new() };
+        let slots = &self.fsck.log_stores.main_slots;
+        let mut errors =
+            Vec::from_iter(slots.read_table(REQUESTER.class, self.log_id, &stored.descriptor, 1).await.err());
+        for slot in &archive.slots {
+            errors.extend(self.check_slot(slots, SlotId::in_archive(*slot), Depth::Copies).await.err());
+        }
+        // The archive is deleted once its disks are released.
+        if errors.is_empty() || self.is_any_disk_held(archive.disks.clone()).await { errors } else { Vec::new() }
+    }
+
     /// Rule `RereadOutdatedHead`. Other checks report a descriptor or head that cannot be read.
     async fn find_outdated_heads(&self) -> Vec<EngineError> {
         let Ok(log) = &self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await else {
@@ -211,18 +228,23 @@ impl LogChecker<'_> {
             .concat()
     }
 
-    /// Returns `None` once the log has released all of the disks.
-    async fn read_descriptor_if_needed(&self) -> Result<Option<LogDescriptor>> {
-        let descriptor = self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await?.descriptor;
+    /// Ignores those of `keys` that are not in `disks`.
+    async fn is_any_disk_held(&self, mut keys: Vec<DiskKey>) -> bool {
+        keys.retain(|key| self.disks.contains(key));
         let is_held = |key: DiskKey| async move {
             let stored = self.fsck.heads.read_existing_head(REQUESTER, &key).await;
             stored.ok().is_none_or(|stored| is_held_by(&stored.head, self.log_id))
         };
+        stream::iter(keys).map(is_held).buffered(CONCURRENT_HEAD_READS).any(std::future::ready).await
+    }
+
+    /// Returns `None` once the log has released or archived all of the disks.
+    async fn read_descriptor_if_needed(&self) -> Result<Option<LogDescriptor>> {
+        let descriptor = self.fsck.descriptors.read_descriptor(REQUESTER.class, self.log_id).await?.descriptor;
         let is_needed = match &descriptor.state {
             // A repair leaves a disk in this list, and then deletes the slots.
             LogState::Recovered(outcome) => {
-                let keys = Vec::from_iter(outcome.damaged_disks.iter().filter(|key| self.disks.contains(key)).cloned());
-                stream::iter(keys).map(is_held).buffered(CONCURRENT_HEAD_READS).any(std::future::ready).await
+                self.is_any_disk_held(outcome.iter_unarchived_disks().cloned().collect()).await
             }
             LogState::Active | LogState::Sealing => true,
         };

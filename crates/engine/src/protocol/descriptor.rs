@@ -222,10 +222,7 @@ mod tests {
             HostStatus { awake_disk_count: 1, is_draining: true, features: Features::all() },
         );
         let sealing = claim_recovery(&truncated, Some(1.into()), Claim::default());
-        let recovered = finish_recovery(
-            &sealing,
-            RecoveryOutcome { seals: vec![3], damaged_disks: Vec::new(), released_epochs: Vec::new() },
-        );
+        let recovered = finish_recovery(&sealing, RecoveryOutcome { seals: vec![3], ..RecoveryOutcome::default() });
         let cases = [
             (&active, truncated.clone(), None),
             (&truncated, sealing.clone(), None),

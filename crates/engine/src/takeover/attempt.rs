@@ -5,15 +5,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, join_all, join4, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, join5, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{CheckpointTable, DiskKey, LogDescriptor, LogId, RecoveryOutcome};
+use wakedisk_format::{CheckpointTable, DiskKey, LogArchive, LogDescriptor, LogId, RecoveryOutcome};
 use wakedisk_store::Class;
 
+use super::archive::ReplayScope;
 use super::delegate::{PeerSearch, create_peer_search};
 use super::index::LogIndex;
 use super::passes::PassSchedule;
@@ -80,12 +81,14 @@ pub(super) async fn release_disks(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
     descriptor: &LogDescriptor,
+    scope: &ReplayScope,
     early_reads: EarlyReads,
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let zonal = &ZonalRecovery::new(recoverer, takeover, descriptor);
-    let log = LogRecovery { recoverer, takeover, descriptor, early_reads, lease_end, zonal };
-    let (mut schedule, mut damaged_disks, mut released_epochs) = (PassSchedule::new(), Vec::new(), BTreeSet::new());
+    let log = LogRecovery { recoverer, takeover, descriptor, scope, early_reads, lease_end, zonal };
+    let mut schedule = PassSchedule::new(scope.excluded_disks.clone());
+    let (mut damaged_disks, mut released_epochs, mut archive) = (Vec::new(), BTreeSet::new(), LogArchive::default());
     loop {
         let pass = log.run_pass(&schedule).await?;
         let selection = pass.selection.lock();
@@ -96,9 +99,10 @@ pub(super) async fn release_disks(
         };
         damaged_disks.extend(outcome.damaged_disks);
         released_epochs.extend(outcome.released_epochs);
+        archive.append(outcome.archive);
         if schedule.is_last_pass(&selection) {
             let released_epochs = released_epochs.into_iter().collect();
-            return Ok(RecoveryOutcome { seals: outcome.seals, damaged_disks, released_epochs });
+            return Ok(RecoveryOutcome { seals: outcome.seals, damaged_disks, released_epochs, archive });
         }
         let deferred_count = selection.get_deferred_count();
         tracing::info!(log = %takeover.log_id, deferred_count, "reading the log again for disks that did not fit");
@@ -126,6 +130,7 @@ struct LogRecovery<'a> {
     recoverer: &'a Arc<Recoverer>,
     takeover: &'a Takeover,
     descriptor: &'a LogDescriptor,
+    scope: &'a ReplayScope,
     early_reads: EarlyReads,
     lease_end: Duration,
     zonal: &'a ZonalRecovery<'a>,
@@ -183,7 +188,10 @@ impl<'a> LogRecovery<'a> {
                 return Ok(None);
             }
             result = replay_log(recoverer, takeover, descriptor, &quorum, &sources, sealed) => {
-                let is_intact = result.as_ref().is_ok_and(|outcome| outcome.damaged_disks.is_empty());
+                let is_intact = result.as_ref().is_ok_and(|outcome| {
+                    let lacks_key = |key| takeover.check_disk_keys(key).is_err();
+                    outcome.iter_unarchived_disks().next().is_none() && outcome.damaged_disks.iter().all(lacks_key)
+                });
                 let result = result.map(|outcome| Some(Pass { outcome: Some(outcome), selection: selection.clone() }));
                 if !is_intact && !servers.has_all_answers() && retries.server_wait == Wait::ForQuorum {
                     retries.server_wait = Wait::ForAllMembers;
@@ -280,14 +288,15 @@ impl<'a> LogRecovery<'a> {
             table.entries.iter().for_each(|entry| index.announce_disk(&entry.disk_key));
         });
         let (mut early_heads, peers) = (HeadReads::new(), self.early_reads.peers.clone());
-        let (lanes, quorum, servers, table) = tokio::select! {
+        let archive = self.scope.index_archive(recoverer, log_id, &index);
+        let (lanes, quorum, servers, table, archive) = tokio::select! {
             biased;
             never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
             false = is_admitted => return Ok(None),
-            sealed = join4(try_join_all(lanes), quorum, servers, table) => sealed,
+            sealed = join5(try_join_all(lanes), quorum, servers, table, archive) => sealed,
         };
         tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-        let ((quorum, fenced_at), servers, lanes) = (quorum?, servers?, lanes?);
+        let ((quorum, fenced_at), servers, lanes, ()) = (quorum?, servers?, lanes?, archive?);
         index.lock().apply_selection();
         if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
             return Ok(None);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
+use wakedisk_format::{ARCHIVE_LANE, DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -30,6 +30,15 @@ pub(super) enum CleanUp {
 }
 
 pub(super) type CleanUpKey = (LogId, CleanUp);
+
+/// What must be kept of a log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NeededParts {
+    None,
+    /// It holds only archived disks.
+    MainBucket,
+    All,
+}
 
 impl Recoverer {
     /// Cleans up `log_id` in the background, if it is `Recovered`.
@@ -57,26 +66,33 @@ impl Recoverer {
     async fn clean_up_log(self: &Arc<Self>, log_id: LogId) -> Result<()> {
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         let LogState::Recovered(outcome) = &descriptor.state else { return Ok(()) };
-        if self.is_log_needed(log_id, &descriptor).await {
+        let needed_parts = self.find_needed_parts(log_id, &descriptor).await;
+        if needed_parts != NeededParts::All {
+            self.release_groups(log_id, &descriptor).await;
+        }
+        if needed_parts == NeededParts::None {
+            self.run_once((log_id, CleanUp::MainBucket), self.clean_up_main_bucket(Class::Gc, log_id, outcome)).await;
+        } else {
             self.start_key_repair(log_id, &descriptor);
             self.slots.delete_log_marker(Class::Gc, log_id).await;
-            return Ok(());
         }
-        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id) || self.is_verified_sender(log_id);
-        if is_own_bucket {
-            self.delete_listed_streams(log_id, &descriptor).await;
-        }
-        let has_retained_streams = !is_own_bucket && !descriptor.server_groups.is_empty();
-        // A sweep finds the slots of lane groups that the log had dropped.
-        if !descriptor.lane_groups.is_empty() || has_retained_streams || is_replacement_descriptor(&descriptor) {
-            self.begin_retention(log_id).await;
-        }
-        self.run_once((log_id, CleanUp::MainBucket), self.clean_up_main_bucket(Class::Gc, log_id, outcome)).await;
         Ok(())
     }
 
-    /// Releases the disks of tenants that `descriptor` lists as damaged, in the background, once their keys are back. Until
-    /// then their last flushes may be only on log servers.
+    /// Deletes the log's records from its log servers and log stores, at once or after their retention.
+    async fn release_groups(self: &Arc<Self>, log_id: LogId, descriptor: &LogDescriptor) {
+        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id) || self.is_verified_sender(log_id);
+        if is_own_bucket {
+            self.delete_listed_streams(log_id, descriptor).await;
+        }
+        let has_retained_streams = !is_own_bucket && !descriptor.server_groups.is_empty();
+        // A sweep finds the slots of lane groups that the log had dropped.
+        if !descriptor.lane_groups.is_empty() || has_retained_streams || is_replacement_descriptor(descriptor) {
+            self.begin_retention(log_id).await;
+        }
+    }
+
+    /// Releases the disks of tenants that `descriptor` lists as damaged, in the background, once their keys are back.
     pub(super) fn start_key_repair(self: &Arc<Self>, log_id: LogId, descriptor: &LogDescriptor) {
         let LogState::Recovered(outcome) = &descriptor.state else { return };
         if descriptor.is_abandoned || outcome.damaged_disks.is_empty() || !self.packs.keys.has_key_store() {
@@ -112,7 +128,7 @@ impl Recoverer {
         }
     }
 
-    /// `log_id` is `Recovered`, and holds no disk. A repetition has no effect.
+    /// `log_id` is `Recovered`, and holds only archived disks. A repetition has no effect.
     pub(super) async fn begin_retention(self: &Arc<Self>, log_id: LogId) {
         let retention = self.config.gc.log_retention;
         if retention.is_zero() {
@@ -138,7 +154,7 @@ impl Recoverer {
     async fn end_retention(&self, log_id: LogId) -> Result<()> {
         // A bucket that was restored key by key can have the markers of a log that it still needs.
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
-        if !self.is_log_needed(log_id, &descriptor).await {
+        if self.find_needed_parts(log_id, &descriptor).await != NeededParts::All {
             self.delete_listed_streams(log_id, &descriptor).await;
             self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
         }
@@ -146,18 +162,24 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns false only if the log is `Recovered`, and no head that may have a record in it names it or is unreadable. No
-    /// such head starts to name the log again, so one read of each decides this.
-    pub(super) async fn is_log_needed(&self, log_id: LogId, descriptor: &LogDescriptor) -> bool {
-        let LogState::Recovered(outcome) = &descriptor.state else { return true };
-        for key in &outcome.damaged_disks {
-            let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
-            if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {
-                return true;
+    /// A part of a `Recovered` log is needed while a head that may have a record only in it names the log or is unreadable.
+    /// No such head starts to name the log again, so one read of each decides this.
+    pub(super) async fn find_needed_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> NeededParts {
+        let LogState::Recovered(outcome) = &descriptor.state else { return NeededParts::All };
+        let unarchived_disks = Vec::from_iter(outcome.iter_unarchived_disks().cloned());
+        for (keys, parts) in [(&unarchived_disks, NeededParts::All), (&outcome.archive.disks, NeededParts::MainBucket)]
+        {
+            for key in keys {
+                let stored = self.heads.read_existing_head(Class::Gc.into(), key).await;
+                if stored.map_or(true, |stored| is_held_by(&stored.head, log_id)) {
+                    return parts;
+                }
             }
         }
         // The damaged disks of an abandoned log come from an index, in which absence justifies no deletion.
-        descriptor.is_abandoned && self.scan_held_disks(Class::Scan, log_id).await.map_or(true, |keys| !keys.is_empty())
+        let has_unlisted_disk = descriptor.is_abandoned
+            && self.scan_held_disks(Class::Scan, log_id).await.map_or(true, |keys| !keys.is_empty());
+        if has_unlisted_disk { NeededParts::All } else { NeededParts::None }
     }
 
     /// Skips `clean_up` if another with the same `key` is running.
@@ -173,8 +195,10 @@ impl Recoverer {
         let released_heads = outcome.damaged_disks.iter().map(|key| Precondition::require_released_head(key, log_id));
         let preconditions = Vec::from_iter(released_heads.chain([Precondition::require_recovered_log(log_id)]));
         let delete_slots = async {
-            let mut garbage = self.slots.list_slots(class, log_id, outcome.seals.len()).await;
-            garbage.retain(|id| id.slot != outcome.seals[id.lane]);
+            let mut garbage = self.slots.list_slots(class, log_id, usize::MAX).await;
+            garbage.retain(|id| {
+                id.lane == ARCHIVE_LANE || outcome.seals.get(id.lane).is_some_and(|seal| id.slot != *seal)
+            });
             self.cleaner.delete_in_rounds(class, log_id, &garbage, &preconditions).await;
         };
         futures::join!(delete_slots, self.slots.delete_all_tables(class, log_id, &preconditions));

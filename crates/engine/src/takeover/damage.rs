@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use wakedisk_format::{DiskKey, DiskName, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
+use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
 use super::progress::{Phase, Takeover};
 use super::replay::wait_for_boot_time;
@@ -36,28 +37,46 @@ pub(super) async fn abandon_disks(
     takeover.set_phase(Phase::WaitingForLease);
     wait_for_boot_time(recoverer, lease_end).await;
     takeover.set_phase(Phase::ListingDisks);
-    Ok(RecoveryOutcome {
-        seals,
-        damaged_disks: recoverer.find_held_disks(log_id, descriptor).await?,
-        released_epochs: Vec::new(),
-    })
+    let damaged_disks = recoverer.find_held_disks(log_id, descriptor).await?;
+    Ok(RecoveryOutcome { seals, damaged_disks, ..RecoveryOutcome::default() })
 }
 
-/// Replays a `Recovered` log again. It was kept whole, and its damaged objects may have been restored since. Does not
-/// wait for log stores, which may never return.
+/// Replays a `Recovered` log again, since its keys or damaged objects may have been restored. Does not wait for log stores,
+/// which may never return.
 pub(super) async fn release_repaired_disks(
     recoverer: &Arc<Recoverer>,
     takeover: &Takeover,
     descriptor: &LogDescriptor,
 ) -> Result<()> {
-    let (log_id, requester) = (takeover.log_id, Class::Control.into());
     let LogState::Recovered(previous) = &descriptor.state else { return Ok(()) };
+    let mut result = Ok(());
+    if descriptor.get_archive().is_some() {
+        let (scope, archive_descriptor) = ReplayScope::select_archive(descriptor, previous);
+        result = repair_scope(recoverer, takeover, &archive_descriptor, &scope, &previous.damaged_disks).await;
+        let other_disks = Vec::from_iter(scope.excluded_disks);
+        if recoverer.select_held_disks(Class::Control, takeover.log_id, other_disks).await.is_empty() {
+            return result;
+        }
+    }
+    let scope = ReplayScope::select_original(descriptor);
+    repair_scope(recoverer, takeover, descriptor, &scope, &previous.damaged_disks).await.and(result)
+}
+
+async fn repair_scope(
+    recoverer: &Arc<Recoverer>,
+    takeover: &Takeover,
+    descriptor: &LogDescriptor,
+    scope: &ReplayScope,
+    damaged_disks: &[DiskKey],
+) -> Result<()> {
+    let (log_id, requester) = (takeover.log_id, Class::Control.into());
+    let early_reads = EarlyReads::new(recoverer, log_id, descriptor);
     let outcome = tokio::select! {
         biased;
-        outcome = release_disks(recoverer, takeover, descriptor, EarlyReads::new(recoverer, log_id, descriptor), Duration::ZERO) => outcome?,
+        outcome = release_disks(recoverer, takeover, descriptor, scope, early_reads, Duration::ZERO) => outcome?,
         cause = takeover.wait_for_stall() => return Err(cause),
     };
-    let still_damaged = BTreeSet::from_iter(outcome.damaged_disks);
+    let still_damaged = BTreeSet::from_iter(outcome.damaged_disks.iter().chain(&scope.excluded_disks));
     // The replay skips disks without records, whose heads would keep the log from being cleaned up.
     let clear_holder = async |key| {
         let mut stored = recoverer.heads.read_existing_head(requester, key).await?;
@@ -71,7 +90,7 @@ pub(super) async fn release_repaired_disks(
         Result::Ok(())
     };
     let mut releases = Vec::new();
-    for key in previous.damaged_disks.iter().filter(|key| !still_damaged.contains(key)) {
+    for key in damaged_disks.iter().filter(|key| !still_damaged.contains(key)) {
         releases.push(clear_holder(key));
     }
     try_join_all(releases).await?;

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
+use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
 use super::peers::Peer;
 use super::progress::Takeover;
@@ -86,7 +87,8 @@ pub(super) async fn run_takeover(
             State::Following(stored) => machine.follow_claim(stored).await?,
             State::Replaying(stored, early_reads) => {
                 let (descriptor, lease_end) = (stored.descriptor.clone(), machine.get_lease_end(&stored));
-                let release = release_disks(recoverer, takeover, &descriptor, early_reads, lease_end);
+                let scope = ReplayScope::default();
+                let release = release_disks(recoverer, takeover, &descriptor, &scope, early_reads, lease_end);
                 machine.hold_claim(stored, release).await?
             }
             State::Abandoning(stored) => {

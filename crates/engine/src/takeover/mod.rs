@@ -2,6 +2,7 @@
 //!
 //! `Recoverer::register_takeover` is the only way into the state machine, which is in [`machine`].
 
+mod archive;
 mod attempt;
 mod clean_up;
 mod damage;

@@ -40,6 +40,16 @@ impl DiskOutline {
         self.spans.keys().map(|(epoch, ..)| *epoch)
     }
 
+    /// Returns the lowest id above `previous` that a slot may have.
+    pub fn find_next_record(&self, previous: Option<RecordId>) -> Option<RecordId> {
+        let find_in_span = |((epoch, ..), span): (&(DiskEpoch, SlotId, SourceId), &SlotSpan)| {
+            let first = RecordId { disk_id: epoch.disk_id, epoch: epoch.epoch, generation: span.generations.start };
+            let next = previous.map(|id| RecordId { generation: id.generation.saturating_add(1), ..id });
+            Some(first).max(next).filter(|id| get_epoch(*id) == *epoch && span.generations.contains(&id.generation))
+        };
+        self.spans.iter().filter_map(find_in_span).min()
+    }
+
     pub fn add_copy(&mut self, id: RecordId, dependency_count: u32, location: RecordLocation) {
         let (epoch, generations) = (get_epoch(id), id.generation..id.generation.saturating_add(1));
         self.add_span(epoch, SlotSpan { location, generations });

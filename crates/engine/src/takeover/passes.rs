@@ -25,8 +25,9 @@ pub(super) struct PassSchedule {
 }
 
 impl PassSchedule {
-    pub fn new() -> Self {
-        Self { finished_disks: BTreeSet::new(), postponed_disks: BTreeSet::new(), stall_timeout: FIRST_STALL_TIMEOUT }
+    /// No pass selects `excluded_disks`.
+    pub fn new(excluded_disks: BTreeSet<DiskKey>) -> Self {
+        Self { finished_disks: excluded_disks, postponed_disks: BTreeSet::new(), stall_timeout: FIRST_STALL_TIMEOUT }
     }
 
     /// Lists the disks that the next pass must neither select nor release as idle.

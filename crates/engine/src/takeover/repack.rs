@@ -84,13 +84,13 @@ impl RepackShare {
 
 /// The range of each slot that reading some records takes.
 #[derive(Default)]
-struct SlotSpans {
+pub(super) struct SlotSpans {
     spans: BTreeMap<SlotId, Range<u64>>,
-    byte_count: u64,
+    pub byte_count: u64,
 }
 
 impl SlotSpans {
-    fn add_records(&mut self, records: &[&LoggedRecord]) {
+    pub fn add_records(&mut self, records: &[&LoggedRecord]) {
         for record in records {
             if record.location.is_on_servers() {
                 self.byte_count += u64::from(record.location.length);
@@ -106,9 +106,9 @@ impl SlotSpans {
 }
 
 /// A record that has been read, and not verified.
-struct EncodedRecord<'a> {
+pub(super) struct EncodedRecord<'a> {
     record: &'a LoggedRecord,
-    bytes: Bytes,
+    pub bytes: Bytes,
     _batch_reservation: Arc<Reservation>,
 }
 
@@ -160,7 +160,7 @@ impl<'a> Repacker<'a> {
     }
 
     /// Returns the records of `batch` in the order of their ids.
-    async fn read_batch(self, batch: Vec<&'a LoggedRecord>) -> Vec<EncodedRecord<'a>> {
+    pub async fn read_batch(self, batch: Vec<&'a LoggedRecord>) -> Vec<EncodedRecord<'a>> {
         let slots = group_by_read_unit(batch);
         let locations: Vec<Vec<_>> =
             slots.values().map(|records| records.iter().map(|record| record.location).collect()).collect();
@@ -309,7 +309,7 @@ impl<'a> Repacker<'a> {
         Ok((repacked, reservation.split_off(result_size), EncodedPacks { packs, _reservation: reservation }))
     }
 
-    async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
+    pub async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {
         let mut first_error = None;
         for copy in std::iter::once(&record.location).chain(&record.other_copies) {
             let read_copy = async {

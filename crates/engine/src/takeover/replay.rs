@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wakedisk_format::{
-    BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, CheckpointTable, DiskEpoch, DiskKey, Head, LogDescriptor,
-    LogId, ManifestRef, RecordId, RecoveryOutcome,
+    BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, CheckpointTable, DiskEpoch, DiskKey, Head, LogArchive,
+    LogDescriptor, LogId, ManifestRef, RecordId, RecoveryOutcome,
 };
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
+use super::archive::{HeldDisk, archive_disks};
 use super::delegate::{PeerSearch, check_packs, fits_in_one_share, is_repacked, repack_records};
 use super::index::LogIndex;
 use super::outline::{DiskOutline, get_epoch};
@@ -139,6 +140,7 @@ pub(super) async fn replay_log(
         keys,
         uploads: PackUploads::new(None),
         peers,
+        archive: Mutex::default(),
     };
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let urgent_record = urgent.iter().find_map(|disk| replay.iter_needed_records(disk).next());
@@ -164,7 +166,8 @@ pub(super) async fn replay_log(
     // Disks without records are released by the `Recovered` state itself, so that must wait for the lease too.
     takeover.set_phase(Phase::WaitingForLease);
     replay.wait_for_lease_end().await;
-    Ok(RecoveryOutcome { seals, damaged_disks, released_epochs: logged_epochs.into_keys().collect() })
+    let (released_epochs, archive) = (logged_epochs.into_keys().collect(), replay.archive.lock().clone());
+    Ok(RecoveryOutcome { seals, damaged_disks, released_epochs, archive })
 }
 
 pub(super) async fn wait_for_boot_time(recoverer: &Recoverer, boot_time: Duration) {
@@ -217,6 +220,7 @@ struct Replay<'a> {
     keys: &'a Arc<RecordKeys>,
     uploads: PackUploads,
     peers: PeerSearch,
+    archive: Mutex<LogArchive>,
 }
 
 impl Replay<'_> {
@@ -239,11 +243,11 @@ impl Replay<'_> {
             && fits_in_one_share(self.recoverer, self.iter_needed_records(disk))
     }
 
-    /// Repacks the records of `disks` together, and releases them. Returns those for which that fails.
+    /// Repacks the records of `disks` together, and releases them. Archives and returns those for which that fails.
     async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<(DiskKey, EngineError)> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
-        let get_age = |SlotId { lane, slot }| self.seals[&lane].saturating_sub(slot);
+        let get_age = |SlotId { lane, slot }| self.seals.get(&lane).map_or(0, |seal| seal.saturating_sub(slot));
         for stored in disks.iter().flat_map(|disk| &disk.stored).filter(|stored| is_held_by(&stored.head, log_id)) {
             self.takeover.disks.publish_manifest(&stored.key, self.table.advance_head(&stored.head).manifest);
         }
@@ -258,9 +262,17 @@ impl Replay<'_> {
             self.takeover.record_disk_failure(&disk.key, &error);
             Some((disk.key.clone(), error))
         };
-        let damaged_disks = join_all(disks.iter().map(release)).await;
+        let failures = join_all(disks.iter().map(release)).await;
         tracing::debug!(log = %log_id, disk_count, "swapped the heads");
-        damaged_disks.into_iter().flatten().collect()
+        let failed_disks = disks.iter().zip(&failures).filter(|(_, failure)| failure.is_some());
+        let held_disks = Vec::from_iter(failed_disks.map(|(LoggedDisk { key, records, outline, .. }, _)| HeldDisk {
+            key,
+            records,
+            outline: outline.as_ref(),
+        }));
+        let archive = archive_disks(self.get_repacker(), self.takeover, self.descriptor, &held_disks).await;
+        self.archive.lock().append(archive);
+        failures.into_iter().flatten().collect()
     }
 
     /// Releases the awaited disks other than `known_disks`, if the log is slow to become `Recovered`.
@@ -423,7 +435,8 @@ impl Replay<'_> {
         }
         let changes = recoverer.environment.run_blocking(move || changes.to_change_set()).await;
         reservation.resize(changes.get_memory_size() as u64);
-        if !self.descriptor.log_stores.is_empty() || !self.descriptor.server_groups.is_empty() {
+        let LogDescriptor { log_stores, server_groups, .. } = self.descriptor;
+        if !log_stores.is_empty() || !server_groups.is_empty() || self.descriptor.get_archive().is_some() {
             check_changes(recoverer, head, &changes).await?;
         }
         let (task_recoverer, disk_id, epoch) = (recoverer.clone(), head.id, head.epoch);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use wakedisk_format::{Head, LogDescriptor, LogId};
 
+use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
 use super::progress::Takeover;
 use super::{Goal, Recoverer};
@@ -27,8 +28,9 @@ impl Recoverer {
         }
         let mut takeover = Takeover::new(log_id, Goal::Repair, Arc::default());
         takeover.salvaged_disk = Some(stored.key.clone());
-        let replay =
-            release_disks(self, &takeover, descriptor, EarlyReads::new(self, log_id, descriptor), Duration::ZERO);
+        let (scope, early_reads) =
+            (ReplayScope::select_original(descriptor), EarlyReads::new(self, log_id, descriptor));
+        let replay = release_disks(self, &takeover, descriptor, &scope, early_reads, Duration::ZERO);
         tokio::select! {
             biased;
             _ = replay.boxed() => {}

@@ -12,6 +12,7 @@ use wakedisk_format::LogId;
 use wakedisk_store::Class;
 
 use super::Recoverer;
+use super::clean_up::NeededParts;
 use super::servers::run_stream_sweeps;
 use crate::bucket::{LogStore, StoredDescriptor};
 
@@ -44,7 +45,8 @@ impl Recoverer {
             stream::iter(log_ids).map(read_descriptor).buffered(CONCURRENT_LOG_COUNT).collect().await;
         // A log store also has the logs of other copies of the main bucket.
         for StoredDescriptor { log_id, descriptor, .. } in descriptors.into_iter().flatten() {
-            if self.is_log_needed(log_id, &descriptor).await {
+            let needed_parts = self.find_needed_parts(log_id, &descriptor).await;
+            if needed_parts == NeededParts::All {
                 self.start_key_repair(log_id, &descriptor);
                 continue;
             }
@@ -54,7 +56,7 @@ impl Recoverer {
             }
             if zonal_logs.contains(&log_id) && !self.config.gc.log_retention.is_zero() {
                 retained_logs.push(log_id);
-            } else {
+            } else if needed_parts == NeededParts::None {
                 cleaned_logs.insert(log_id);
             }
         }

@@ -1,5 +1,6 @@
 //! Disks of tenants: their encryption, missing keys, and the commands of the key store.
 
+mod archives;
 mod binding;
 mod commands;
 mod encryption;

@@ -3,7 +3,8 @@
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
     Claim, CommitEntry, CommitHeader, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker, HeadGenerations,
-    LaneGroup, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome, ServerGroup, ServerMember,
+    LaneGroup, LogArchive, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome, ServerGroup,
+    ServerMember,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -115,7 +116,28 @@ define_message!(RecoveryOutcome => OutcomeMessage {
     #[prost(uint64, repeated, tag = "1")] seals: Vec<u64>,
     #[prost(message, repeated, tag = "2")] damaged_disks: Vec<DiskKeyMessage>,
     #[prost(message, repeated, tag = "3")] released_epochs: Vec<DiskEpochMessage>,
+    #[prost(message, optional, tag = "180")] archive: Option<ArchiveMessage>,
 });
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ArchiveMessage {
+    #[prost(message, repeated, tag = "1")]
+    disks: Vec<DiskKeyMessage>,
+    #[prost(uint64, repeated, tag = "2")]
+    slots: Vec<u64>,
+}
+
+/// An empty archive is omitted.
+impl Wire<Option<ArchiveMessage>> for LogArchive {
+    fn to_wire(&self) -> Option<ArchiveMessage> {
+        (*self != Self::default()).then(|| ArchiveMessage { disks: self.disks.to_wire(), slots: self.slots.clone() })
+    }
+
+    fn from_wire(wire: Option<ArchiveMessage>) -> Result<Self, FormatError> {
+        let ArchiveMessage { disks, slots } = wire.unwrap_or_default();
+        Ok(Self { disks: convert_field("disks", disks)?, slots })
+    }
+}
 
 #[derive(Clone, PartialEq, prost::Oneof)]
 enum StateVariant {

@@ -15,6 +15,7 @@ use wakedisk_format::{SecretKey, TenantRecord, decode_object};
 use wakedisk_store::{Backend, PutCondition};
 
 use crate::fixture::*;
+use crate::host_log_servers::flush_to_log_servers;
 use crate::local_cluster::read_json;
 use crate::restart::{assert_refused, connect_client, wait_until_resumed};
 
@@ -216,6 +217,30 @@ async fn flush_survives_the_loss_of_its_host_while_its_key_is_missing() {
     run_client(&fixture, 1, "gc");
     assert_eq!(read_json(&mut build_command(&fixture, 1, "fsck --verify-data"))["keyless_disk_count"], 1);
 
+    key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
+    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake disk")).status.success()).await;
+    fixture.take_over(&guests[..1], 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flush_without_its_key_survives_the_loss_of_its_host_and_then_of_all_log_servers() {
+    let log_servers = LogServerConfig { count: 3, capacity_bytes: 128 << 20, ..LogServerConfig::default() };
+    let fixture = start_fixture(ClusterConfig { log_servers, ..create_config(1) }).await;
+    run_client(&fixture, 0, "tenant create acme");
+    run_client(&fixture, 0, "create disk --size 1G --tenant acme");
+    let guests = [fixture.connect_guest("disk", 0, false).await, fixture.create_guest("plain", 0).await];
+    for guest in &guests {
+        flush_to_log_servers(&fixture, guest, 3).await;
+    }
+    let key_store = fixture.cluster.get_key_store_access().connect().unwrap();
+    let record = key_store.get("tenants/acme", None).await.unwrap().bytes;
+    key_store.delete(&["tenants/acme".to_owned()]).await.unwrap();
+    fixture.destroy_host(&guests);
+
+    fixture.cluster.add_host(&[]).await.unwrap();
+    fixture.take_over(&guests[1..], 1).await;
+    wait_until("the end of the takeover", async || run_client(&fixture, 1, "status disk").contains("key store")).await;
+    fixture.cluster.log_servers().iter().for_each(|server| server.destroy().unwrap());
     key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
     wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake disk")).status.success()).await;
     fixture.take_over(&guests[..1], 1).await;

@@ -15,7 +15,7 @@ async fn start_fixture(host_count: usize) -> Fixture {
 }
 
 /// Flushes until `member_count` log servers alone have acknowledged 30 flushes in a row.
-async fn flush_to_log_servers(fixture: &Fixture, guest: &Guest, member_count: usize) {
+pub async fn flush_to_log_servers(fixture: &Fixture, guest: &Guest, member_count: usize) {
     let host = fixture.get_host(guest.disk.host_index);
     wait_until("a run of flushes through log servers", async || {
         let servers = host.client().get_host().await.unwrap().log_servers;

@@ -18,6 +18,7 @@ use wakedisk_store::Class;
 
 use crate::bucket::create_stream_id;
 use crate::takeover::Recoverer;
+use crate::takeover::clean_up::NeededParts;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_LOG_COUNT: usize = 16;
@@ -44,7 +45,7 @@ async fn delete_stream(client: &Arc<dyn LogServerClient>, stream: StreamId) {
 }
 
 impl Recoverer {
-    /// Deletes the streams of the groups that `descriptor` lists. It is `Recovered`, and holds no disk.
+    /// Deletes the streams of the groups that `descriptor` lists. It is `Recovered`, and holds only archived disks.
     pub(in crate::takeover) async fn delete_listed_streams(&self, log_id: LogId, descriptor: &LogDescriptor) {
         let Some(bucket_id) = descriptor.bucket_id else { return };
         let mut streams = ListedStreams::new();
@@ -78,7 +79,7 @@ impl Recoverer {
     /// Rule `DeleteOnlyDroppedGroups`. Without a descriptor, `streams` stay: it may be restored.
     async fn sweep_log_streams(self: &Arc<Self>, log_id: LogId, mut streams: ListedStreams) {
         let Ok(stored) = self.descriptors.read_descriptor(Class::Gc, log_id).await else { return };
-        let is_released = !self.is_log_needed(log_id, &stored.descriptor).await;
+        let is_released = self.find_needed_parts(log_id, &stored.descriptor).await != NeededParts::All;
         if !is_released {
             self.start_key_repair(log_id, &stored.descriptor);
         }

@@ -151,8 +151,7 @@ async fn cleans_up_a_log_in_which_an_older_release_took_a_newer_head_for_damage(
     sleep_seconds(1).await;
 
     let damaged_disks = Vec::from_iter(keys::parse_head_key("heads/moved/00000000"));
-    let state =
-        LogState::Recovered(RecoveryOutcome { seals: vec![100; 2], damaged_disks, released_epochs: Vec::new() });
+    let state = LogState::Recovered(RecoveryOutcome { seals: vec![100; 2], damaged_disks, ..Default::default() });
     let (key, descriptor) = (keys::format_descriptor_key(log_id), read_descriptor(&cluster, log_id));
     cluster.store.set_object(&key, Some(encode_object(&key, &LogDescriptor { state, ..descriptor })));
     cluster.store.set_object(&keys::format_log_marker_key(log_id), None);
