@@ -6,6 +6,8 @@ use std::path::Path;
 use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use wakedisk_api::{Client, ClientOptions, ErrorKind, HostState, TOKEN_VARIABLE};
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::Process;
@@ -269,6 +271,58 @@ async fn static_key_beside_a_credentials_file_is_refused() {
     }
     template.env("AWS_ACCESS_KEY_ID", "");
     start_host(template, &path.with_extension("log")).await;
+}
+
+/// Forwards `client` to `store_address`, and denies the requests for heads that the key `restricted` has signed.
+async fn forward_or_deny_requests(client: TcpStream, store_address: String) -> std::io::Result<()> {
+    let (mut requests, mut responses) = client.into_split();
+    let (mut store_responses, mut store_requests) = TcpStream::connect(store_address).await?.into_split();
+    let mut buffer = vec![0; 1 << 16];
+    let forward_until_denial = async {
+        while let length @ 1.. = requests.read(&mut buffer).await? {
+            let text = String::from_utf8_lossy(&buffer[..length]);
+            if text.contains("/heads/") && text.contains("Credential=restricted/") {
+                break;
+            }
+            store_requests.write_all(&buffer[..length]).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::select! {
+        result = tokio::io::copy(&mut store_responses, &mut responses) => return result.map(drop),
+        result = forward_until_denial => result?,
+    }
+    let body = "<Error><Code>AccessDenied</Code></Error>";
+    let denial = format!("HTTP/1.1 403 Forbidden\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    responses.write_all(denial.as_bytes()).await?;
+    tokio::io::copy(&mut requests, &mut tokio::io::sink()).await.map(drop)
+}
+
+#[tokio::test]
+async fn successor_uses_the_previous_keys_for_requests_that_the_new_ones_may_not_make() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (directory, access) = (fixture.cluster.directory(), fixture.cluster.store_access());
+    let (proxy, mut template) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), build_host_command(&fixture, "host"));
+    template.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.local_addr().unwrap()));
+    let store_address = access.endpoint.trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            tokio::spawn(forward_or_deny_requests(client, store_address.clone()));
+        }
+    });
+    let (path, secret) = (directory.join("credentials"), &access.secret_access_key);
+    let write_key =
+        |id: &str| replace_file(&path, &format!("[default]\naws_access_key_id={id}\naws_secret_access_key={secret}"));
+    write_key("unrestricted");
+    template.env("AWS_SHARED_CREDENTIALS_FILE", &path).env("AWS_ACCESS_KEY_ID", "");
+    let command = build_sibling_command(&template, Path::new(BINARY), &["host"]);
+    let (process, url) = start_host(command, &directory.join("host.log")).await;
+    let host = ConfiguredHost { template, process, url };
+
+    write_key("restricted");
+    let successor = host.replace_process(&fixture).await;
+    Client::new(&host.url, fixture.cluster.token()).unwrap().create_disk("disk", DISK_SIZE).await.unwrap();
+    assert!(successor.read_log_tail().contains("the previous ones stay in use"), "{}", successor.read_log_tail());
 }
 
 #[tokio::test]

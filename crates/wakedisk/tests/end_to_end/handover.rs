@@ -214,6 +214,22 @@ async fn command_starts_its_own_executable_and_reports_the_result() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successor_that_fails_after_connecting_has_time_to_log_its_error() {
+    use std::os::unix::fs::PermissionsExt;
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, path) = (fixture.get_host(0), fixture.cluster.directory().join("successor.sh"));
+    // The script prints the error 200 ms after the control connection has closed.
+    let command = format!("AWS_SECRET_ACCESS_KEY=mistyped '{BINARY}' \"$@\" 2>&1");
+    let script = format!("#!/bin/sh\nerror=$({command})\nsleep 0.2\necho \"$error\" >&2\n");
+    std::fs::write(&path, script).unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let error = wakedisk_host::request_upgrade(&host.get_socket_directory(), path).await.unwrap_err();
+    assert!(format!("{error:#}").contains("SignatureDoesNotMatch"), "{error:#}");
+    let log = host.get_process().read_log_tail();
+    assert!(log.contains("SignatureDoesNotMatch"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn continues_a_handshake_at_each_stage() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;

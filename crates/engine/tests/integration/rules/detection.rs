@@ -1,5 +1,9 @@
 //! When a host's peers take it over without a forced wake.
 
+use wakedisk_format::keys;
+use wakedisk_store::StoreError;
+use wakedisk_test_support::Fault;
+
 use super::script::*;
 use crate::fixture::{Cluster, Host, sleep_seconds};
 
@@ -48,6 +52,29 @@ async fn host_without_heartbeats_is_taken_over_only_once_it_stops_answering() {
         sleep_seconds(8).await;
         assert_eq!(watcher.get_metric("recoveries"), 1.0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_that_answers_heartbeats_with_conflicts_seals_nobody() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let log_id = keys::parse_log_marker_key(&cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0]).unwrap();
+    let hosts = [host, cluster.start_host().await];
+    sleep_seconds(10).await;
+    for host in &hosts {
+        let descriptor_key = keys::format_descriptor_key(log_id);
+        host.connection.set_interceptor(move |request| {
+            (DESCRIPTOR_PUT(request) && request.key == descriptor_key)
+                .then_some(Fault::Refuse(StoreError::PreconditionFailed))
+        });
+    }
+    sleep_seconds(75).await;
+    // A pending claim would now succeed before the next heartbeat.
+    for host in hosts.iter().rev() {
+        host.connection.clear_interceptor();
+        sleep_seconds(20).await;
+    }
+    assert_eq!((hosts[0].get_metric("sealed_logs"), hosts[1].get_metric("recoveries")), (0.0, 0.0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -494,6 +494,35 @@ async fn running_host_keeps_the_records_after_its_bucket_was_replaced_by_a_backu
 }
 
 #[tokio::test(start_paused = true)]
+async fn truncation_and_a_stop_do_not_wait_for_the_marker_of_the_log() {
+    let mut scenario = start_scenario(LEASE).await;
+    set_script(&scenario.holder, [lose_requests(|request| request.key.starts_with(keys::LOG_MARKERS_PREFIX))]);
+    assert_truncation_after_sleep(&mut scenario).await;
+    let stop = timeout(Duration::from_secs(60), scenario.holder.engine.shut_down());
+    stop.await.expect("the stop waits for the marker").unwrap();
+    scenario.assert_durable().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncation_continues_in_the_same_log_after_its_marker_is_rewritten() {
+    let mut scenario = start_scenario(LEASE).await;
+    sleep_seconds(5).await;
+    let marker_keys = scenario.cluster.store.list_keys(keys::LOG_MARKERS_PREFIX);
+    for key in &marker_keys {
+        scenario.cluster.store.set_object(key, scenario.cluster.store.get_object(key));
+    }
+    assert_truncation_after_sleep(&mut scenario).await;
+    assert_eq!(scenario.cluster.store.list_keys(keys::LOG_MARKERS_PREFIX), marker_keys);
+}
+
+async fn assert_truncation_after_sleep(scenario: &mut Scenario) {
+    flush_to_all_zones(scenario).await;
+    scenario.holder.sleep_disk("disk").await;
+    sleep_seconds(45).await;
+    assert_eq!(ALL_ZONES.map(|zone| list_commits(scenario, zone).len()), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn repack_request_may_name_only_the_log_stores_of_its_log() {
     let cluster = Cluster::default();
     let host = cluster.start_configured_host(|config| config.log_stores = Zones::list_addresses()).await;
