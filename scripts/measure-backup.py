@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the bytes and requests of backups between two `wakedisk dev` clusters. Needs fio with its nbd engine."""
+"""Measures the bytes, requests and lag of backups between two `wakedisk dev` clusters. Needs fio with its nbd engine."""
 
 import argparse
 import json
@@ -23,6 +23,11 @@ DISK_SIZE = 512 * MIB
 ROUND_SIZE = DISK_SIZE // 20 // 4096 * 4096
 ROUND_COUNT = 10
 SLEEPING_DISK_COUNT = 1000
+FLEET_HOSTS = "--hosts=4"
+FLEET_SETUP_SECONDS = 45
+INTERVAL_SECONDS = 30
+INTERVAL_COUNT_WITHOUT_TARGET = 2
+INTERVAL_COUNT = 16
 
 
 @dataclass
@@ -30,7 +35,7 @@ class Cluster:
     binary: str
     environment: dict[str, str]
     store_url: str
-    api_url: str
+    api_urls: list[str]
     token: str
 
     def run_command(self, *args: str) -> Any:
@@ -61,16 +66,11 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(binary: str, *host_args: str) -> Iterator[Cluster]:
+def start_cluster(binary: str, *dev_args: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
         dev_path = Path(directory, "dev.json")
         environment = {"WAKEDISK_DEV_FILE": str(dev_path)}
-        command = [
-            binary,
-            "dev",
-            "--hosts=1",
-            *(f"--host-arg={arg}" for arg in host_args),
-        ]
+        command = [binary, "dev", *(dev_args or ["--hosts=1"])]
         with subprocess.Popen(
             command, env=environment, stdout=subprocess.PIPE, text=True
         ) as process:
@@ -82,11 +82,23 @@ def start_cluster(binary: str, *host_args: str) -> Iterator[Cluster]:
                     binary,
                     environment,
                     store_url,
-                    dev_file["api_urls"][0],
+                    dev_file["api_urls"],
                     dev_file["token"],
                 )
             finally:
                 process.terminate()
+
+
+@contextmanager
+def start_target(
+    source: Cluster, api_urls: list[str], *dev_args: str
+) -> Iterator[Cluster]:
+    with tempfile.NamedTemporaryFile("w", buffering=1) as token_file:
+        print(source.token, file=token_file)
+        backup_args = [f"--host-arg=--backup-source={url}" for url in api_urls]
+        backup_args.append(f"--host-arg=--backup-token-file={token_file.name}")
+        with start_cluster(source.binary, *dev_args, *backup_args) as target:
+            yield target
 
 
 class CountingProxy:
@@ -239,28 +251,90 @@ def measure_unchanged_disks(
         )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", help="path of wakedisk")
-    binary = parser.parse_args().binary
+def measure_traffic(binary: str) -> None:
     with ExitStack() as stack:
         source = stack.enter_context(start_cluster(binary))
-        proxy, token_path = (
-            CountingProxy(source.api_url),
-            Path(stack.enter_context(tempfile.TemporaryDirectory()), "token"),
+        proxy = CountingProxy(source.api_urls[0])
+        target = stack.enter_context(
+            start_target(
+                source, [proxy.url], "--hosts=1", "--host-arg=--backup-interval=24h"
+            )
         )
-        token_path.write_text(source.token)
-        host_args = [
-            f"--backup-source={proxy.url}",
-            f"--backup-token-file={token_path}",
-            "--backup-interval=24h",
-        ]
-        target = stack.enter_context(start_cluster(binary, *host_args))
         for written_size in (DISK_SIZE, DISK_SIZE // 5 // MIB * MIB):
             measure_workload(source, target, proxy, written_size)
             with start_cluster(binary) as cluster:
                 measure_space_without_backup(cluster, written_size)
         measure_unchanged_disks(source, target, proxy)
+
+
+def measure_fleet(binary: str, log_server_count: int) -> None:
+    """Starts a target while 3,000 disks flush, and prints their latency and the target's state in each interval."""
+    with ExitStack() as stack:
+        source = stack.enter_context(
+            start_cluster(binary, FLEET_HOSTS, f"--log-servers={log_server_count}")
+        )
+        start_time = int(time.time()) + FLEET_SETUP_SECONDS
+        options = (
+            f"--disks=3000 --rate=0.2 --start-at={start_time} --warm-up=0s --interval={INTERVAL_SECONDS}s"
+            f" --duration={INTERVAL_COUNT * INTERVAL_SECONDS}s --store-endpoint={source.store_url} --fast-verify --json"
+        )
+        command = [
+            binary,
+            "bench",
+            "flush",
+            *options.split(),
+            *(f"--api={url}" for url in source.api_urls),
+        ]
+        load = stack.enter_context(
+            subprocess.Popen(
+                command, env={"WAKEDISK_TOKEN": source.token}, stdout=subprocess.PIPE
+            )
+        )
+
+        def sleep_until(interval_index: int) -> None:
+            time.sleep(
+                max(0, start_time + interval_index * INTERVAL_SECONDS - time.time())
+            )
+
+        sleep_until(INTERVAL_COUNT_WITHOUT_TARGET)
+        states = ["no target"] * INTERVAL_COUNT_WITHOUT_TARGET
+        with start_target(source, source.api_urls, FLEET_HOSTS) as target:
+            copied_bytes = 0
+            while len(states) < INTERVAL_COUNT:
+                sleep_until(len(states) + 1)
+                previous_bytes, copied_bytes = (
+                    copied_bytes,
+                    target.read_metric("backup_changed_bytes_total"),
+                )
+                lag = target.run_command("backup", "status").get("lag_seconds")
+                states.append(
+                    f"one host copied {(copied_bytes - previous_bytes) // MIB} MiB, lag {lag} s"
+                )
+        output = load.communicate()[0]
+        if load.returncode:
+            raise subprocess.CalledProcessError(load.returncode, command)
+        figures = json.loads(output)["figures"]
+        for index, state in enumerate(states):
+            latency = figures[f"flush_latency_at_{index * INTERVAL_SECONDS}s_ms"]
+            print(f"{latency['p50']:.3g} / {latency['p99']:.3g} ms: {state}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", help="path of wakedisk")
+    parser.add_argument(
+        "--fleet",
+        action="store_true",
+        help="measure the lag and the source's flushes instead of the traffic",
+    )
+    parser.add_argument(
+        "--log-servers", type=int, default=0, help="of the fleet's source"
+    )
+    args = parser.parse_args()
+    if args.fleet:
+        measure_fleet(args.binary, args.log_servers)
+    else:
+        measure_traffic(args.binary)
 
 
 if __name__ == "__main__":
