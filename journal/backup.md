@@ -103,12 +103,14 @@ is a function of the point alone, and thinning never shifts. A count of points w
 | At most 1.1 bytes per changed byte, across compaction | 1.016 |
 | No data or index read for an unchanged sleeping disk | No GET for 1,003 disks |
 | The source's space within 10% beyond the changes | The same peak as without a backup |
-| A lag under 10 minutes for 3,000 busy disks | 424 s |
-| The source's flush p99 within 10% | **Missed**: 18% to 154% higher during a pass, which is 38% of the time |
+| A lag under 10 minutes for 3,000 busy disks | About 400 s (388 s in the last sample before a pass ended) |
+| The source's flush p99 within 10% | 1% to 2% on the main bucket. **Missed** with log servers: from 2.2 ms to between 4.5 and 39 |
 
-The cause of the miss is not established, since both clusters shared a busy machine. A pass runs at 25 to 30 disks per second, and each snapshot
-and each deletion of one is a checkpoint with a head swap, within the PUT budget that commits use. The next things to try are spreading a scheduled
-pass over its interval, and deleting the previous snapshot in the swap that creates the next but one.
+A first run, of a debug build on a busy machine, had the bucket's p99 18% to 154% higher during a pass. We suspected the checkpoints of the snapshots, which
+share the PUT budget with commits. A release build on an idle machine shows that this was wrong.
+
+The cause of the miss with log servers is not isolated. The servers synced to the drive that also had the caches of 16 hosts, and the p99 reached 6 to 8 ms between passes too.
+That suggests the caches' writeback, which a real target has on other machines. A run with separate drives would tell; after that, the thing to try is to spread a scheduled pass over its interval.
 
 ## A stale snapshot as the newest point
 
