@@ -9,8 +9,8 @@ packages+=(android-sdk-libsparse-utils btrfs-progs bzip2 dosfstools fdisk libarc
   squashfs-tools wimtools xfsprogs xz-utils zip zstd)
 # A guest runs the packaged unit under a copy of this.
 packages+=(systemd)
-# tests/reproductions uses these.
-packages+=(curl iproute2 openssl python3)
+# The examples and the scripts use these.
+packages+=(curl iproute2 python3)
 command -v aws >/dev/null || packages+=(awscli)
 missing_packages=()
 for package in "${packages[@]}"; do

@@ -29,10 +29,11 @@ flush takes 0.9 s (one run, on a machine with a load average of 150 on 32 cores)
 for a pack in the silent partition. Skipping a slot would change the protocol, and was not tried. Two more cases were measured on the
 real binary, with 20 disks and one of four shards paused:
 
-- The lanes are used up after five minutes (one run), or within 20 s with `--put-budget=2000`, as in
-  `crashes/long_silence_of_shard_stalls_flushes.py`. Nearly all flushes then stall.
-- If the shard has the log's descriptor, each disk completes no flush for 14 to 29 s of a pause of 30 s:
-  `crashes/silent_descriptor_shard_stalls_flushes.py`. The disks stall at different times, so the host's longest gap is only 3 to 5 s.
+- The lanes are used up after five minutes (one run), or within 20 s with `--put-budget=2000`. Nearly all flushes then stall.
+- If the shard has the log's descriptor, each disk completes no flush for 14 to 29 s of a pause of 30 s.
+  The disks stall at different times, so the host's longest gap is only 3 to 5 s.
+
+`tests/reproductions/k19_silent_partition.py` shows both.
 
 **Wrong guess.** The first test measured the longest time without any completed flush. It passed without the fix, because checkpoints
 complete some flushes.

@@ -1,1 +1,0 @@
-../guests/guest_harness.py

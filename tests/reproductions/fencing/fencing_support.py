@@ -1,1 +1,0 @@
-../stores/store_support.py

@@ -1,1 +1,0 @@
-../races/store_proxy.py
