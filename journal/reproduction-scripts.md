@@ -7,7 +7,7 @@ about 25 minutes, so CI ran none, and each redesign broke some of their set-ups 
 
 | Option | Result |
 |---|---|
-| Run them in CI | Over three hours of waiting in sum, mostly for timeouts, and many depend on timing |
+| Run them in CI | Almost three hours of waiting in sum, mostly for timeouts, and many depend on timing |
 | Keep them without running them | 17 of 340 no longer worked after one release |
 | **Run them once more, port the bugs without a Rust test, and delete them** | Nine new tests, of under 2 s each |
 
@@ -19,7 +19,7 @@ git show 0b827e15:tests/reproductions/manifest.txt    # each bug's scripts
 
 ## The last run
 
-It used a release build of b05e0915, and 0.4.0 as the earlier release, on a busy machine. 323 scripts passed unchanged. Of the other 17,
+It used a release build of 3919113c, and 0.4.0 as the earlier release, on a busy machine. 323 scripts passed unchanged. Of the other 17,
 one needs hosts of 0.2.0 (K71), and 16 passed after a change of their set-up:
 
 | Cause | Bugs | Change |
@@ -38,17 +38,18 @@ Two features can remove a script's trigger without an error: guests survive a SI
 and disconnected needs no log. The second hid the trigger of K140, whose script dropped its clients. So the 112 scripts that kill or pause
 a process ran again, with the journals deleted at each SIGKILL and with dropped clients kept connected. Only that of K22 failed.
 
-**[K22](bugs/k22-concurrent-takeovers-exceed-memory-limit.md) is at its bound.** With `--memory-limit=64M`, the takeover of a log of
+**[K22](bugs/k22-concurrent-takeovers-exceed-memory-limit.md) exceeds its bound in some runs.** With `--memory-limit=64M`, the takeover of a log of
 350 MiB of small records may grow the RSS by 137 MiB:
 
 | Build | Growth of the peak RSS, MiB |
 |---|---|
 | 0.4.0 | 113, 115, 117, 125 |
-| b05e0915 | 129, 132, 133, 134, **138, 142** |
-| b05e0915 with `MIMALLOC_PURGE_DELAY=10` | 130, 130, 136 |
+| 3919113c | 129, 132, 133, 134, **138, 142** |
+| 3919113c with `MIMALLOC_PURGE_DELAY=10` | 130, 130, 136 |
+| 0.4.0 and 3919113c with `MIMALLOC_PURGE_DELAY=0` | 109, 110; 128, 130 |
 
-I suspected the [longer purge delay](sequential-write.md), which the last row rules out. The first pass takes 90 to 104 MiB in both builds,
-so the difference arises in later passes.
+I suspected the [longer purge delay](sequential-write.md), which the last two rows rule out. The first pass takes 90 to 104 MiB in both builds,
+so the difference arises in later passes. Its cause was not found.
 
 ## The ported bugs
 
