@@ -22,6 +22,20 @@ that reconnected had to be refused. [The write journal](../docs/internals/write-
 
 One task that owns each export was considered first. A resumption turned out to need only `open_export`, so the exports kept their structure.
 
+## A crash during an upgrade
+
+At first the predecessor removed each journal after its swap, and the successor created another. Up to 64 disks are in transit at once, so a kill in the middle of an
+upgrade of 90 guests refused 41 to 74 of them.
+
+| Option | Result |
+|---|---|
+| Suspend the disk, and let the successor resume it | No new state, but a second swap in every guest's pause |
+| Send the journal's descriptor, and with it the lock | The lock then proves nothing once both processes have dropped a message in transit, and each disk needs one more descriptor |
+| Record the hand-over's nonce as that of a resumption | A resumption would skip the lease of a successor that never had the journal, and may be alive. Both swaps can also be in flight at once |
+| **A third nonce, which marks the journal as in transit** | Whoever locks the journal first continues the guest. A resumption of a disk in transit waits for the lease, 1.65 s at most |
+
+The simulator had no hand-overs. It now moves disks with the daemon's code, in a range of seeds of its own, so that the other seeds keep their runs.
+
 ## What failed
 
 - A suspension whose response was lost ends as `Fenced` inside the engine, and at first abandoned its journal. An existing test of suspensions found that.
@@ -42,9 +56,6 @@ takes page faults.
 
 ## Limits
 
-- A disk in transit between the two processes of an upgrade has no journal, and up to 64 are in transit at once. A kill in the middle of an
-  upgrade of 90 guests refused 41 to 74 of them, as it did before the journal. The fix is to record the hand-over's nonce in the journal, and to pass the
-  journal's lock on. That needs a rule first: the head then names the log of a successor that may be alive, or of a release without journals.
 - An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.
 - With the default limits and a full link, five of eight bulk writers that overwrote recent blocks had full journals; sequential ones had none.
   A rewrite of the open changes before each upload would bound that, for another copy of the data.

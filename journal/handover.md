@@ -19,7 +19,7 @@ it, and the slowest of 100 disks is near their worst case. Only the last option 
 
 The swap is `sleep_disk` followed by `wake_disk`, so its only new behaviour is that one process writes the head and
 another acts on it later. The `takeover` model checks that with sealed logs, forced wakes and log switches. The simulator
-does not run hand-overs: two engine tests and the end-to-end tests, which kill either process, stand in for it.
+runs them with [crashes of either process](guest-survival.md#a-crash-during-an-upgrade).
 
 ## Measurements
 

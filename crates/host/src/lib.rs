@@ -21,6 +21,7 @@ pub use config::{DaemonConfig, DaemonDependencies};
 pub use daemon::Daemon;
 pub use export::crash_attribution::remove_current_guest_journal;
 pub use export::exports::ExportSource;
+pub use export::handover::{MovedDisk, adopt_export, hand_over_export, prepare_move};
 pub use export::mount_service::{MountServiceArgs, run_mount_service};
 pub use export::restart::shut_down;
 pub use export::resumption::{resume_export, resume_exports};

@@ -11,10 +11,10 @@ pub const MAX_METADATA_SIZE: usize = DESCRIPTION_CELL.capacity - IDENTITY_SIZE;
 
 /// The last byte is the version of the layout.
 const SIGNATURE: u64 = u64::from_le_bytes(*b"wakejnl1");
-const STATE_WORD_COUNT: usize = 7;
+const STATE_WORD_COUNT: usize = 8;
 const STATE_CELL: Cell = Cell { offset: 8, capacity: STATE_WORD_COUNT * 8 };
 /// The identity, followed by the metadata.
-const DESCRIPTION_CELL: Cell = Cell { offset: 128, capacity: (HEADER_SIZE - 128 - 8) / 2 };
+const DESCRIPTION_CELL: Cell = Cell { offset: 144, capacity: (HEADER_SIZE - 144 - 8) / 2 };
 const IDENTITY_SIZE: usize = 48;
 
 /// A commit word and two slots of `capacity` bytes. The word has the index of the current slot in bit 0, the length of
@@ -55,6 +55,8 @@ pub(crate) struct State {
     pub wake_nonce: u64,
     /// The nonce that a swap of a resumption may have written to the head.
     pub next_wake_nonce: Option<u64>,
+    /// The nonce that a swap of a hand-over may have written, until the successor has this journal.
+    pub handover_nonce: Option<u64>,
     /// The journal has every change of the later generations.
     pub base_generation: u64,
     /// The newest generation that has been cut.
@@ -69,11 +71,14 @@ impl State {
         let words: [u64; STATE_WORD_COUNT] = [
             self.wake_nonce,
             self.next_wake_nonce.unwrap_or(0),
+            self.handover_nonce.unwrap_or(0),
             self.base_generation,
             self.generation,
             self.first_segment.map_or(u64::MAX, u64::from),
             self.crash_count.into(),
-            u64::from(self.next_wake_nonce.is_some()) | u64::from(self.is_abandoned) << 1,
+            u64::from(self.next_wake_nonce.is_some())
+                | u64::from(self.is_abandoned) << 1
+                | u64::from(self.handover_nonce.is_some()) << 2,
         ];
         STATE_CELL.store(storage, words.map(u64::to_le_bytes).as_flattened());
     }
@@ -81,19 +86,25 @@ impl State {
     fn load(storage: &(dyn Storage + 'static)) -> Result<Self, JournalError> {
         let words = Vec::from_iter(STATE_CELL.load(storage)?.as_chunks().0.iter().copied().map(u64::from_le_bytes));
         match words[..] {
-            [wake_nonce, next_wake_nonce, base_generation, generation, first_segment, crash_count, flags]
-                if generation < u64::MAX / 2 =>
-            {
-                Ok(Self {
-                    wake_nonce,
-                    next_wake_nonce: (flags & 1 != 0).then_some(next_wake_nonce),
-                    base_generation,
-                    generation,
-                    first_segment: first_segment.try_into().ok(),
-                    crash_count: crash_count.try_into().unwrap_or(u32::MAX),
-                    is_abandoned: flags & 2 != 0,
-                })
-            }
+            [
+                wake_nonce,
+                next_wake_nonce,
+                handover_nonce,
+                base_generation,
+                generation,
+                first_segment,
+                crash_count,
+                flags,
+            ] if generation < u64::MAX / 2 => Ok(Self {
+                wake_nonce,
+                next_wake_nonce: (flags & 1 != 0).then_some(next_wake_nonce),
+                handover_nonce: (flags & 4 != 0).then_some(handover_nonce),
+                base_generation,
+                generation,
+                first_segment: first_segment.try_into().ok(),
+                crash_count: crash_count.try_into().unwrap_or(u32::MAX),
+                is_abandoned: flags & 2 != 0,
+            }),
             _ => Err(JournalError::from_cause("the header has an invalid state")),
         }
     }

@@ -183,13 +183,40 @@ impl WriteJournal {
     }
 
     /// Returns the wake nonce of the attachment, given that its head has `head_nonce`. That replaces the journal's nonce
-    /// if it is the result of [`Self::prepare_wake_nonce`].
+    /// if it is that of [`Self::prepare_wake_nonce`] or [`Self::begin_handover`].
     pub fn resolve_wake_nonce(&mut self, head_nonce: u64) -> u64 {
-        if self.list.state.next_wake_nonce.take_if(|nonce| *nonce == head_nonce).is_some() {
-            self.list.state.wake_nonce = head_nonce;
-            self.list.store_state();
+        let state = &mut self.list.state;
+        if state.next_wake_nonce.take_if(|nonce| *nonce == head_nonce).is_some() {
+            state.handover_nonce = None;
+        } else if state.handover_nonce != Some(head_nonce) {
+            return state.wake_nonce;
         }
-        self.list.state.wake_nonce
+        state.wake_nonce = head_nonce;
+        self.list.store_state();
+        head_nonce
+    }
+
+    /// Records the `wake_nonce` of a swap that makes another process the holder.
+    pub fn begin_handover(&mut self, wake_nonce: u64) {
+        self.list.state.handover_nonce = Some(wake_nonce);
+        self.list.store_state();
+    }
+
+    /// Returns whether a head with `wake_nonce` names a successor that has not had this journal, and may be alive.
+    pub fn is_in_transit(&self, wake_nonce: u64) -> bool {
+        self.list.state.handover_nonce == Some(wake_nonce)
+    }
+
+    /// Returns whether the hand-over with `wake_nonce` is the last swap that any owner of this journal has sent.
+    pub fn is_adoptable(&self, wake_nonce: u64) -> bool {
+        self.is_in_transit(wake_nonce) && self.list.state.next_wake_nonce.is_none()
+    }
+
+    /// Makes the successor of the hand-over with `wake_nonce` the owner.
+    pub fn finish_handover(&mut self, wake_nonce: u64) {
+        assert!(self.is_adoptable(wake_nonce), "the journal has no hand-over with wake_nonce {wake_nonce}");
+        (self.list.state.wake_nonce, self.list.state.handover_nonce) = (wake_nonce, None);
+        self.list.store_state();
     }
 
     /// Returns the nonce for the swap of a resumption: `random`, unless a swap with another one may still take effect.

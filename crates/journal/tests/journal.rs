@@ -228,6 +228,24 @@ fn refuses_another_boot_a_copy_another_attachment_and_an_abandoned_guest() {
 }
 
 #[test]
+fn handover_ends_with_either_an_adoption_or_a_resumption() {
+    let storage = MemoryStorage::default();
+    create_journal(storage.clone(), &Budget::new(1 << 30)).begin_handover(2);
+    let open_snapshot = || open_journal(storage.take_snapshot()).unwrap();
+    assert_eq!([1, 2, 3].map(|head_nonce| open_snapshot().resolve_wake_nonce(head_nonce)), [1, 2, 1]);
+    assert_eq!([1, 2].map(|nonce| open_snapshot().is_adoptable(nonce)), [false, true]);
+
+    let mut adopted = open_snapshot();
+    adopted.finish_handover(2);
+    assert_eq!((adopted.is_in_transit(2), adopted.resolve_wake_nonce(1)), (false, 2));
+
+    let mut resumed = open_snapshot();
+    assert_eq!((resumed.resolve_wake_nonce(2), resumed.prepare_wake_nonce(3)), (2, 3));
+    assert_eq!((resumed.is_in_transit(2), resumed.is_adoptable(2)), (true, false));
+    assert_eq!((resumed.resolve_wake_nonce(3), resumed.resolve_wake_nonce(2), resumed.is_in_transit(2)), (3, 3, false));
+}
+
+#[test]
 fn bulk_writer_overflows_without_taking_the_space_of_small_writers_and_recovers_at_its_next_flush() {
     let budget = Budget::new(256 * SEGMENT_SIZE as u64);
     let [mut bulk, mut small] = [(); 2].map(|()| create_journal(MemoryStorage::default(), &budget));

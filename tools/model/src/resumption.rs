@@ -2,6 +2,7 @@
 //!
 //! Process `n` writes log `n`. Each write is one generation, so the guest's content is a count. A takeover is one step,
 //! since `takeover` checks its parts. The swap of a process that has crashed can take effect at any later time.
+//! A resumption may start whenever the journal is unlocked, also while the successor of a hand-over is alive.
 
 use stateright::{Model, Property};
 
@@ -39,12 +40,23 @@ pub enum Rule {
     CheckEvictionOnResumption,
     /// Before GC deletes a pack of unflushed writes, the journal stops naming it.
     RewriteJournalBeforeCollecting,
+    /// The nonce of a hand-over is in the journal before its swap is sent.
+    RecordHandoverNonce,
+    /// A resumption waits for the lease of a log that a head with that nonce names.
+    AwaitLeaseOfSuccessor,
+    /// A successor adopts a disk only with the lock of its journal.
+    LockJournalBeforeAdopting,
+    /// It refuses a disk whose journal shows a later resumption.
+    AdoptOnlyUnresumedJournal,
+    /// A hand-over to a release without journals abandons the journal first.
+    AbandonJournalBeforeRollback,
 }
 
 /// The bounds of one scenario.
 #[derive(Clone, Copy, Debug)]
 pub struct ResumptionModel {
     pub write_count: u8,
+    pub has_handovers: bool,
     pub removed_rule: Option<Rule>,
 }
 
@@ -77,6 +89,8 @@ struct Log {
 struct Journal {
     wake_nonce: usize,
     next_wake_nonce: Option<usize>,
+    handover_nonce: Option<usize>,
+    is_abandoned: bool,
     base_generation: u8,
     generation: u8,
     /// The newest generation is in a pack, which GC may move.
@@ -92,6 +106,13 @@ enum Process {
     Serving {
         generation: u8,
     },
+    /// The guest is paused, and the swap of a hand-over is in flight.
+    HandingOver,
+    /// A successor that has its log, and waits for the disk.
+    Receiving {
+        has_journals: bool,
+    },
+    ServingWithoutJournal,
     Exited,
 }
 
@@ -100,8 +121,10 @@ pub struct State {
     head: Head,
     logs: [Log; PROCESS_COUNT + 1],
     processes: [Process; PROCESS_COUNT],
-    /// The swap that each process has in flight: the version that it replaces, and its wake nonce.
-    swaps: [Option<(Head, usize)>; PROCESS_COUNT],
+    /// The swap that each process has in flight: the version that it replaces, and the one that it writes.
+    swaps: [Option<(Head, Head)>; PROCESS_COUNT],
+    /// The head that a predecessor has sent to its successor.
+    moved_head: Option<Head>,
     journal: Journal,
     /// A version of the journal from between two processes, which may replace the current one between two later ones.
     old_journal: Option<Journal>,
@@ -151,6 +174,11 @@ pub enum Step {
     ExamineHead,
     ApplySwap,
     ConfirmSwap,
+    /// Starts the next process, and sends the swap that names its log.
+    HandOver {
+        has_journals: bool,
+    },
+    Adopt,
 }
 
 impl State {
@@ -159,7 +187,8 @@ impl State {
     }
 
     fn is_journal_locked(&self) -> bool {
-        self.processes.iter().any(|process| matches!(process, Process::Resuming | Process::Serving { .. }))
+        let has_lock = |process| matches!(process, Process::Resuming | Process::Serving { .. } | Process::HandingOver);
+        self.processes.into_iter().any(has_lock)
     }
 
     /// A head without records in the log keeps its holder, so only the descriptor shows its eviction.
@@ -205,16 +234,61 @@ impl ResumptionModel {
                 (state.processes[index], log.has_lease) = (Process::Exited, false);
                 state.has_ended |= !is_suspension;
             }
+            Step::HandOver { has_journals }
+                if self.has_handovers && is_holder && state.processes.get(index + 1) == Some(&Process::Absent) =>
+            {
+                let wake_nonce = PEER + 1 + index;
+                journal.handover_nonce = self.has_rule(Rule::RecordHandoverNonce).then_some(wake_nonce);
+                journal.is_abandoned = !has_journals && self.has_rule(Rule::AbandonJournalBeforeRollback);
+                state.swaps[index] =
+                    Some((state.head, Head { holder: Some(index + 1), wake_nonce, generation, ..state.head }));
+                state.processes[index] = Process::HandingOver;
+                (state.processes[index + 1], state.logs[index + 1].has_lease) =
+                    (Process::Receiving { has_journals }, true);
+            }
             _ => return None,
         }
         Some(())
     }
 
-    fn examine_head(&self, state: &mut State, index: usize) {
-        let (head, journal) = (state.head, &mut state.journal);
-        if let Some(nonce) = journal.next_wake_nonce.take_if(|nonce| *nonce == head.wake_nonce) {
-            journal.wake_nonce = nonce;
+    /// Unlocks the journal, which keeps only its header, and sends the head to the successor.
+    fn confirm_handover(state: &mut State, index: usize) -> Option<()> {
+        let (_, head) = state.swaps[index].take().filter(|(_, head)| head.wake_nonce == state.head.wake_nonce)?;
+        let journal = &mut state.journal;
+        (journal.base_generation, journal.has_pack, journal.is_pack_deleted) = (head.generation, false, false);
+        (state.processes[index], state.moved_head) = (Process::Exited, Some(head));
+        Some(())
+    }
+
+    fn adopt_disk(&self, state: &mut State, index: usize, has_journals: bool) -> Option<()> {
+        let head = state.moved_head.take().filter(|head| head.holder == Some(index))?;
+        if !has_journals {
+            state.processes[index] = Process::ServingWithoutJournal;
+            return Some(());
         }
+        let journal = state.journal;
+        let is_unresumed = journal.handover_nonce == Some(head.wake_nonce) && journal.next_wake_nonce.is_none();
+        if state.is_journal_locked() && self.has_rule(Rule::LockJournalBeforeAdopting)
+            || !is_unresumed && self.has_rule(Rule::AdoptOnlyUnresumedJournal)
+        {
+            return None;
+        }
+        state.journal = Journal { wake_nonce: head.wake_nonce, handover_nonce: None, ..journal };
+        state.has_wrong_content |= head.generation != state.completed_write_count;
+        state.processes[index] = Process::Serving { generation: head.generation };
+        Some(())
+    }
+
+    fn examine_head(&self, state: &mut State, index: usize) -> Option<()> {
+        let (head, journal) = (state.head, &mut state.journal);
+        if journal.is_abandoned {
+            state.processes[index] = Process::Exited;
+            return Some(());
+        } else if let Some(nonce) = journal.next_wake_nonce.take_if(|nonce| *nonce == head.wake_nonce) {
+            (journal.wake_nonce, journal.handover_nonce) = (nonce, None);
+        }
+        let is_in_transit = journal.handover_nonce == Some(head.wake_nonce);
+        journal.wake_nonce = if is_in_transit { head.wake_nonce } else { journal.wake_nonce };
         let journal = *journal;
         let is_same_attachment = head.attachment_id == 0 || !self.has_rule(Rule::CompareJournalAttachment);
         let is_matching = is_same_attachment
@@ -226,7 +300,8 @@ impl ResumptionModel {
         if let Some(log) = head.holder.filter(|_| state.is_held())
             && (is_matching || !self.has_rule(Rule::SkipLeaseOnlyOfJournalOwner))
         {
-            return state.recover_log(log);
+            let is_waiting = is_in_transit && state.logs[log].has_lease && self.has_rule(Rule::AwaitLeaseOfSuccessor);
+            return (!is_waiting).then(|| state.recover_log(log));
         }
         let is_evicted = head.holder.is_some_and(|log| state.logs[log].is_evicting);
         let has_base = head.generation >= journal.base_generation;
@@ -238,15 +313,17 @@ impl ResumptionModel {
             let new_nonce = if self.has_rule(Rule::ReplaceNonceOnResumption) { index } else { journal.wake_nonce };
             let nonce = journal.next_wake_nonce.unwrap_or(new_nonce);
             state.journal.next_wake_nonce = self.has_rule(Rule::RecordNonceBeforeSwap).then_some(nonce);
-            state.swaps[index] = Some((head, nonce));
+            state.swaps[index] =
+                Some((head, Head { holder: Some(index), wake_nonce: nonce, release: Release::None, ..head }));
         } else {
             state.has_refused_intact_guest |= has_base && !state.has_ended && !state.is_journal_outdated;
             (state.processes[index], state.has_ended) = (Process::Exited, true);
         }
+        Some(())
     }
 
     fn confirm_swap(&self, state: &mut State, index: usize) -> Option<()> {
-        let (base, nonce) = state.swaps[index].take()?;
+        let (base, Head { wake_nonce: nonce, .. }) = state.swaps[index].take()?;
         if state.head == base {
             return None;
         } else if state.head.holder != Some(index) || state.logs[index].is_recovered {
@@ -255,7 +332,7 @@ impl ResumptionModel {
             return Some(());
         }
         let journal = &mut state.journal;
-        (journal.wake_nonce, journal.next_wake_nonce) = (nonce, None);
+        (journal.wake_nonce, journal.next_wake_nonce, journal.handover_nonce) = (nonce, None, None);
         let is_replayed = journal.generation > base.generation;
         state.has_wrong_content |= journal.generation != state.completed_write_count
             || base.generation < journal.base_generation
@@ -276,12 +353,16 @@ impl ResumptionModel {
                 }
                 state.processes[index] = Process::Resuming;
             }
-            (Process::Resuming | Process::Serving { .. }, Step::Crash) => state.processes[index] = Process::Exited,
-            (_, Step::ApplySwap) => {
-                let (_, wake_nonce) = state.swaps[index].filter(|(base, _)| *base == state.head)?;
-                state.head = Head { holder: Some(index), wake_nonce, release: Release::None, ..state.head };
+            (process, Step::Crash) if process != Process::Absent => state.processes[index] = Process::Exited,
+            (_, Step::ApplySwap) => state.head = state.swaps[index].filter(|(base, _)| *base == state.head)?.1,
+            (Process::Resuming, Step::ExamineHead) if state.swaps[index].is_none() => {
+                self.examine_head(state, index)?
             }
-            (Process::Resuming, Step::ExamineHead) if state.swaps[index].is_none() => self.examine_head(state, index),
+            (Process::HandingOver, Step::ConfirmSwap) => Self::confirm_handover(state, index)?,
+            (Process::Receiving { has_journals }, Step::Adopt) => self.adopt_disk(state, index, has_journals)?,
+            (Process::ServingWithoutJournal, Step::CompleteEarly) if state.completed_write_count < self.write_count => {
+                state.completed_write_count += 1;
+            }
             (Process::Resuming, Step::ConfirmSwap) => self.confirm_swap(state, index)?,
             (Process::Serving { generation }, step) => self.apply_serving_step(state, index, generation, step)?,
             _ => return None,
@@ -302,9 +383,21 @@ impl Model for ResumptionModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Step::*;
-        let steps =
-            [Start, Crash, CompleteEarly, UploadPack, MovePack, Flush, Truncate, ExamineHead, ApplySwap, ConfirmSwap];
-        let variable_steps = [false, true].map(|flag| [Write { has_space: flag }, Sleep { is_suspension: flag }]);
+        let steps = [
+            Start,
+            Crash,
+            CompleteEarly,
+            UploadPack,
+            MovePack,
+            Flush,
+            Truncate,
+            ExamineHead,
+            ApplySwap,
+            ConfirmSwap,
+            Adopt,
+        ];
+        let variable_steps = [false, true]
+            .map(|flag| [Write { has_space: flag }, Sleep { is_suspension: flag }, HandOver { has_journals: flag }]);
         for step in steps.iter().chain(variable_steps.as_flattened()) {
             actions.extend((0..PROCESS_COUNT).map(|index| Action::Process(index, *step)));
         }
@@ -338,7 +431,11 @@ impl Model for ResumptionModel {
             Action::SuspendOnPeer if state.head.holder == Some(PEER) && state.is_held() => {
                 (state.head.holder, state.head.release, state.logs[PEER].has_lease) = (None, Release::Suspended, false);
             }
-            Action::CopyJournal if !state.is_journal_locked() && state.journal.next_wake_nonce.is_none() => {
+            // A copy that precedes the next change of the head's wake nonce would be an undetectable one.
+            Action::CopyJournal
+                if !state.is_journal_locked()
+                    && state.journal.next_wake_nonce.or(state.journal.handover_nonce).is_none() =>
+            {
                 state.old_journal = Some(state.journal);
             }
             Action::RestoreJournal if !state.is_journal_locked() => {
@@ -370,6 +467,14 @@ impl Model for ResumptionModel {
                 state.swaps[1].is_some()
                     && state.logs[1].is_recovered
                     && matches!(state.processes[2], Process::Serving { .. })
+            }),
+            Property::<Self>::sometimes("a process resumes a disk that its successor never adopted", |model, state| {
+                !model.has_handovers
+                    || state.moved_head.is_some() && matches!(state.processes[2], Process::Serving { .. })
+            }),
+            Property::<Self>::sometimes("a successor continues the journal", |model, state| {
+                !model.has_handovers
+                    || state.head.wake_nonce > PEER && matches!(state.processes[1], Process::Serving { .. })
             }),
         ]
     }

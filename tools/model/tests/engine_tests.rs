@@ -434,6 +434,11 @@ fn maps_each_rule_of_resumption_to_an_engine_test() {
         CheckEvictionOnResumption: "rules::resumption::refuses_an_evicted_attachment_without_records",
         RewriteJournalBeforeCollecting:
             "rules::resumption::bulk_writes_survive_in_a_small_journal_while_gc_moves_and_deletes_their_packs",
+        RecordHandoverNonce: "rules::handover::resumes_a_disk_in_transit_after_the_lease_of_the_successor",
+        AwaitLeaseOfSuccessor: "rules::handover::resumes_a_disk_in_transit_after_the_lease_of_the_successor",
+        LockJournalBeforeAdopting: "rules::handover::successor_continues_the_journal_and_has_its_lock",
+        AdoptOnlyUnresumedJournal: "rules::handover::successor_refuses_a_journal_that_was_resumed",
+        AbandonJournalBeforeRollback: "rules::handover::rollback_leaves_no_journal_to_resume_from",
     }
 }
 

@@ -4,11 +4,17 @@ use wakedisk_model::check::assert_properties;
 use wakedisk_model::define_rule_tests;
 use wakedisk_model::resumption::*;
 
-const BASE: ResumptionModel = ResumptionModel { write_count: 3, removed_rule: None };
+const BASE: ResumptionModel = ResumptionModel { write_count: 3, has_handovers: false, removed_rule: None };
+const HANDOVERS: ResumptionModel = ResumptionModel { write_count: 2, has_handovers: true, ..BASE };
 
 #[test]
 fn verifies_two_resumptions_beside_another_host() {
     assert_properties(BASE);
+}
+
+#[test]
+fn verifies_interrupted_handovers() {
+    assert_properties(HANDOVERS);
 }
 
 define_rule_tests! {
@@ -24,4 +30,9 @@ define_rule_tests! {
     requires_resume_only_suspended_sleep: ResumeOnlySuspendedSleep, BASE, ENDED_GUEST_IS_REFUSED;
     requires_check_eviction_on_resumption: CheckEvictionOnResumption, BASE, ENDED_GUEST_IS_REFUSED;
     requires_rewrite_journal_before_collecting: RewriteJournalBeforeCollecting, BASE, GUEST_HAS_ITS_WRITES;
+    requires_record_handover_nonce: RecordHandoverNonce, HANDOVERS, INTACT_GUEST_IS_RESUMED;
+    requires_await_lease_of_successor: AwaitLeaseOfSuccessor, HANDOVERS, OLD_HOLDER_IS_FENCED;
+    requires_lock_journal_before_adopting: LockJournalBeforeAdopting, HANDOVERS, OLD_HOLDER_IS_FENCED;
+    requires_adopt_only_unresumed_journal: AdoptOnlyUnresumedJournal, HANDOVERS, GUEST_HAS_ITS_WRITES;
+    requires_abandon_journal_before_rollback: AbandonJournalBeforeRollback, HANDOVERS, GUEST_HAS_ITS_WRITES;
 }

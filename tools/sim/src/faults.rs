@@ -182,14 +182,20 @@ async fn pause_host(world: &World, host: &Host) {
 
 /// Crashes the host at one of its requests during `resumptions`, or just after them. The request may take effect later.
 pub async fn crash_at_random_step(world: &World, host: &Host, resumptions: impl Future) {
+    let key_kind = pause_at_random_request(world, host, resumptions).await;
+    let event = if key_kind.is_some() { "fault.crash_during_resumption" } else { "fault.crash_after_resumption" };
+    world.recorder.record_event(event, (&host.name, key_kind));
+    host.process.crash();
+}
+
+/// Pauses the host just as it has sent a request, and returns its kind. Returns `None` if `operation` ends first.
+pub async fn pause_at_random_request(world: &World, host: &Host, operation: impl Future) -> Option<KeyKind> {
     let (random, triggered) = (&world.random, CancellationToken::new());
     let key_kind = random.choose(&[KeyKind::Head, KeyKind::Head, KeyKind::Descriptor, KeyKind::choose(random)]);
     let action = Action::PauseAfter(random.draw(0..6), host.process.clone(), triggered.clone());
-    let until = async { _ = triggered.run_until_cancelled(resumptions).await };
+    let until = async { _ = triggered.run_until_cancelled(operation).await };
     host.network.apply_rule(world, Filter { key_kind: Some(key_kind), method: None }, action, until).await;
-    let event = if triggered.is_cancelled() { "fault.crash_during_resumption" } else { "fault.crash_after_resumption" };
-    world.recorder.record_event(event, (&host.name, key_kind));
-    host.process.crash();
+    triggered.is_cancelled().then_some(key_kind)
 }
 
 /// Both sides of the lease duration and of the failure detector's timeout are common.

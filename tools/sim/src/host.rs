@@ -59,6 +59,7 @@ pub struct Host {
     daemon: OnceLock<Arc<Daemon>>,
     router: OnceLock<Router>,
     is_stopping: AtomicBool,
+    is_handing_over: AtomicBool,
     /// Whether its settings name the log servers, and enable GC.
     pub sweeps_streams: AtomicBool,
 }
@@ -66,6 +67,17 @@ pub struct Host {
 impl Host {
     /// Starts processes until one serves its API. The store probe can fail while there are faults.
     pub async fn start(world: &Arc<World>, name: &str) -> Arc<Self> {
+        loop {
+            let host = Self::start_daemon(world, name).await;
+            if host.resume_attachments().await {
+                host.start_listening();
+                return host;
+            }
+        }
+    }
+
+    /// Starts processes until one has a daemon.
+    pub async fn start_daemon(world: &Arc<World>, name: &str) -> Arc<Self> {
         loop {
             let (host, random) = (Self::create_process(world, name), &world.random);
             let mut config = generate_daemon_config(random, &world.scenario, name);
@@ -92,19 +104,32 @@ impl Host {
                 })),
             };
             if let Some(Ok(daemon)) = host.process.run(Daemon::start(config, API_TOKEN, dependencies)).await {
-                host.daemon.get_or_init(|| daemon.clone());
-                if !host.resume_attachments().await {
-                    continue;
-                }
-                let tokens =
-                    AcceptedTokens::new(TokenTable::from_host_token(API_TOKEN.to_owned()).expect("the token is valid"));
-                host.router.get_or_init(|| wakedisk_host::build_router(daemon.clone(), tokens));
-                world.quota.iter().for_each(|quota| daemon.set_quotas(quota.get_limits()));
+                host.daemon.get_or_init(|| daemon);
                 return host;
             }
             host.process.crash();
             sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    pub fn start_listening(&self) {
+        let tokens =
+            AcceptedTokens::new(TokenTable::from_host_token(API_TOKEN.to_owned()).expect("the token is valid"));
+        self.router.get_or_init(|| wakedisk_host::build_router(self.get_daemon().clone(), tokens));
+        self.get_world().quota.iter().for_each(|quota| self.get_daemon().set_quotas(quota.get_limits()));
+        self.is_handing_over.store(false, Relaxed);
+        self.is_stopping.store(false, Relaxed);
+    }
+
+    /// Exempts the process from new operations and faults. Returns false if it is not running.
+    pub fn begin_upgrade(&self) -> bool {
+        self.is_running() && !self.is_stopping.swap(true, Relaxed)
+    }
+
+    /// Requests that have arrived continue.
+    pub fn stop_listening(&self) {
+        self.may_refuse_wakes.store(true, Relaxed);
+        self.is_handing_over.store(true, Relaxed);
     }
 
     fn create_process(world: &Arc<World>, name: &str) -> Arc<Self> {
@@ -157,6 +182,7 @@ impl Host {
             daemon: OnceLock::new(),
             router: OnceLock::new(),
             is_stopping: false.into(),
+            is_handing_over: false.into(),
         });
         if !world.faults_stopped.is_cancelled() {
             host.set_fault_rates(world.scenario.fault_rates);
@@ -203,7 +229,7 @@ impl Host {
     }
 
     pub fn is_listening(&self) -> bool {
-        self.router.get().is_some() && !self.process.is_crashed()
+        self.router.get().is_some() && !self.process.is_crashed() && !self.is_handing_over.load(Relaxed)
     }
 
     pub fn is_running(&self) -> bool {
@@ -218,7 +244,7 @@ impl Host {
         let has_pending_wake = self.pending_wake_counts.lock().get(&record.name).is_some_and(|count| *count > 0);
         let may_hold_disk = has_pending_wake || socket.as_ref().is_some_and(|socket| !socket.is_disk_closed());
         let has_crashed = self.process.is_crashed() && !self.is_shut_down.load(Relaxed);
-        has_crashed && may_hold_disk || socket.is_some_and(|socket| socket.is_disk_fenced())
+        has_crashed && may_hold_disk || socket.is_some_and(|socket| socket.is_disk_fenced() || socket.is_detached())
     }
 
     pub fn get_open_disk(&self, record: &DiskRecord) -> Option<Arc<Disk>> {
@@ -242,9 +268,11 @@ impl Host {
         }
     }
 
-    /// Resumes the disks of the previous process. Returns false if this one has crashed meanwhile.
-    async fn resume_attachments(self: &Arc<Self>) -> bool {
-        let (world, ids) = (self.get_world(), self.sockets.journals.list_attachments());
+    /// Resumes the disks that this process does not serve. Returns false if it has crashed meanwhile.
+    pub async fn resume_attachments(self: &Arc<Self>) -> bool {
+        let (world, mut ids) = (self.get_world(), self.sockets.journals.list_attachments());
+        let served_ids = self.get_daemon().exports.list_attachments();
+        ids.retain(|id| !served_ids.contains(id) && !self.get_daemon().exports.pending_resumptions.lock().contains(id));
         self.get_daemon().exports.pending_resumptions.lock().extend(&ids);
         let resume = |id: &AttachmentId| world.tasks.spawn(self.clone().resume_attachment(*id));
         // The API also starts if resuming takes long.

@@ -28,11 +28,12 @@ mod sockets;
 mod store_observer;
 mod tenants;
 mod transport;
+mod upgrade;
 mod world;
 
 pub use recorder::Outcome;
 pub use runner::{Summary, run_seed, run_seeds};
-pub use scenario::{FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED};
+pub use scenario::{FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED, FIRST_UPGRADE_SEED};
 use wakedisk_test_support::{
     Connection, Fault, FaultRates, MAX_DELAY_MILLISECONDS, MemoryStore, Method, Process, ProcessOptions, Random,
     Request, ZoneConnections, Zones,

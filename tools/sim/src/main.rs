@@ -14,7 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs wakedisk hosts under simulated faults, and checks their promises.
 #[derive(Parser)]
 struct Args {
-    /// The first seed. Those from 1000000000000 on have log servers, and those from 2000000000000 on tenants.
+    /// The first seed. Those from 1000000000000 on have log servers, from 2000000000000 on tenants, and from
+    /// 3000000000000 on upgrades.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The number of consecutive seeds.

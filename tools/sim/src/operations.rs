@@ -7,7 +7,7 @@ use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, ErrorKind, WakeReque
 use crate::faults::{match_server_problems, match_zone_problems};
 use crate::host::Host;
 use crate::world::{DiskRecord, World};
-use crate::{audit, faults, lifecycle};
+use crate::{audit, faults, lifecycle, upgrade};
 
 /// Forks and imports beyond this reuse a name.
 const MAX_DISK_COUNT: usize = 5;
@@ -24,6 +24,8 @@ pub enum OperationKind {
     /// A sleep, and then a wake on any host.
     Migrate,
     Restart,
+    /// A hand-over to a new process, during which either may crash.
+    Upgrade,
     /// A drain that is undone later.
     Drain,
     /// Lists the hosts, and gets the status of a disk from its holder.
@@ -171,6 +173,7 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
             host.shut_down().await;
             Host::start(world, &host.name).await;
         }
+        (Upgrade, _) => upgrade::upgrade_host(world, &holder).await,
         (Drain, _) => {
             let undo = async {
                 world.wait_during_faults(random.draw_duration(100..6000)).await;

@@ -26,6 +26,12 @@ const ZONAL_SEED_INTERVAL: u64 = 3;
 pub const FIRST_LOG_SERVER_SEED: u64 = 1_000_000_000_000;
 /// The seeds from this one on have tenants, and any kind of log.
 pub const FIRST_TENANT_SEED: u64 = 2_000_000_000_000;
+/// The seeds from this one on have upgrades in place, and any kind of log.
+pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000_000;
+
+pub fn has_tenants(seed: u64) -> bool {
+    if seed < FIRST_UPGRADE_SEED { seed >= FIRST_TENANT_SEED } else { seed.is_multiple_of(5) }
+}
 
 pub fn has_log_servers(seed: u64) -> bool {
     if seed < FIRST_TENANT_SEED { seed >= FIRST_LOG_SERVER_SEED } else { seed % 7 < 2 }
@@ -81,6 +87,9 @@ impl Scenario {
         let mut operation_weights = vary_weights(random, OperationKind::HANDOVER_WEIGHTS);
         if random.draw_bool(0.6) {
             operation_weights.extend(vary_weights(random, OperationKind::LIFECYCLE_WEIGHTS));
+        }
+        if seed >= FIRST_UPGRADE_SEED {
+            operation_weights.push((OperationKind::Upgrade, random.choose(&[10, 40])));
         }
         Self {
             has_large_records: (seed + 1).is_multiple_of(LARGE_RECORD_SEED_INTERVAL),

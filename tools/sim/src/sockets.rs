@@ -49,13 +49,13 @@ impl MemorySockets {
     }
 }
 
-fn open_session(world: &World, record: &DiskRecord, disk: &Disk) -> Result<SessionIndex, String> {
+fn open_session(world: &World, record: &DiskRecord, disk: &Disk, is_adoption: bool) -> Result<SessionIndex, String> {
     let trace = RequestTrace::get_current().ok_or("a socket was bound without a request")?;
     let (attempt, event) = trace.take_attempt().zip(trace.wake_event).ok_or("a socket was bound without a wake")?;
     let epoch = disk.get_status().epoch;
     world.recorder.record_event(event, (&record.name, "epoch", epoch));
     let mut oracle = record.oracle.lock();
-    if let Some(session) = oracle.resume_session(attempt, disk.attachment_id())? {
+    if let Some(session) = oracle.resume_session(attempt, disk.attachment_id(), is_adoption)? {
         return Ok(session);
     }
     record.attachment_ids.lock().push(disk.attachment_id());
@@ -76,7 +76,7 @@ impl Sockets for MemorySockets {
         disk: Arc<Disk>,
         device: Arc<dyn BlockDevice>,
         _: SocketOptions,
-        _: Option<DetachedSocket>,
+        predecessor: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         let world = self.world.upgrade().expect("the world outlives its tasks");
         let record = world.find_disk(disk.name()).expect("every disk has a record");
@@ -84,7 +84,7 @@ impl Sockets for MemorySockets {
             // A sleep closed the socket, and then expired.
             Some(previous) => previous.guest.reconnect(device, &self.process),
             None => {
-                let session = world.check_result(&record, open_session(&world, &record, &disk));
+                let session = world.check_result(&record, open_session(&world, &record, &disk, predecessor.is_some()));
                 Guest::start(
                     world,
                     record.clone(),
@@ -102,6 +102,7 @@ impl Sockets for MemorySockets {
             guest_lock: tokio::sync::Mutex::default(),
             closed_at: OnceLock::new(),
             is_lost: false.into(),
+            is_detached: false.into(),
             is_sleep_checked: false.into(),
         });
         let edits: Vec<_> = self.open_edits.lock().iter().filter_map(Weak::upgrade).collect();
@@ -149,6 +150,8 @@ pub struct MemorySocket {
     /// When the guest had been stopped for a sleep.
     closed_at: OnceLock<Time>,
     is_lost: AtomicBool,
+    /// The guest continues with another process, or with another socket of this one.
+    is_detached: AtomicBool,
     is_sleep_checked: AtomicBool,
 }
 
@@ -159,6 +162,10 @@ impl MemorySocket {
 
     pub fn is_closed(&self) -> bool {
         self.closed_at.get().is_some()
+    }
+
+    pub fn is_detached(&self) -> bool {
+        self.is_detached.load(Relaxed)
     }
 
     pub fn is_disk_open(&self) -> bool {
@@ -186,7 +193,7 @@ impl MemorySocket {
     /// Stops the guest once it has made a write durable or has lost its disk.
     pub async fn finish_guest(&self) {
         let _guard = self.guest_lock.lock().await;
-        if !self.is_closed() {
+        if !self.is_closed() && !self.is_detached() {
             self.guest.finish().await;
         }
     }
@@ -221,7 +228,11 @@ impl GuestSocket for MemorySocket {
     }
 
     async fn detach(&self) -> DetachedSocket {
-        unreachable!("a simulated host passes no socket to another process")
+        let _guard = self.guest_lock.lock().await;
+        self.guest.stop().await;
+        self.record.oracle.lock().open_cut_window(self.guest.get_session_index());
+        self.is_detached.store(true, Relaxed);
+        DetachedSocket::File(None)
     }
 }
 

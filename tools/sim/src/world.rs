@@ -19,7 +19,7 @@ use crate::lifecycle::SnapshotRecord;
 use crate::oracle::DiskOracle;
 use crate::quota::AccountQuota;
 use crate::recorder::Recorder;
-use crate::scenario::{FIRST_TENANT_SEED, Scenario, has_log_servers};
+use crate::scenario::{Scenario, has_log_servers, has_tenants};
 use crate::tenants::Tenants;
 use crate::{MemoryStore, Random, Zones, store_observer};
 
@@ -81,7 +81,7 @@ impl World {
             quota: AccountQuota::generate(seed, &random, &scenario, &layout),
             layout,
             log_servers: has_log_servers(seed).then(|| ServerFleet::generate(&random)),
-            tenants: (seed >= FIRST_TENANT_SEED).then(|| Tenants::generate(&random, &store)),
+            tenants: has_tenants(seed).then(|| Tenants::generate(&random, &store)),
             scenario,
             random,
             store,

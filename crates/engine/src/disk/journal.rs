@@ -43,6 +43,23 @@ impl Disk {
         state.layers.journal = Some(WriteJournal::create(storage, budget, origin, metadata));
     }
 
+    /// Like [`Self::start_journal`], with the journal that has moved with this disk. Rule `LockJournalBeforeAdopting`.
+    pub fn adopt_journal(&self, mut journal: WriteJournal) {
+        let Ok(mut state) = self.lock_open_state() else { return };
+        assert!(!state.layers.has_unflushed_changes(), "disk {} has writes that its journal would lack", self.name());
+        if journal.generation() == state.layers.generation {
+            journal.finish_handover(self.wake_nonce);
+            state.layers.journal = Some(journal);
+        } else {
+            journal.abandon();
+        }
+    }
+
+    /// Rule `RecordHandoverNonce`. Returns false if the disk has no journal.
+    pub(crate) fn record_handover(&self, wake_nonce: u64) -> bool {
+        self.state.lock().layers.journal.as_mut().map(|journal| journal.begin_handover(wake_nonce)).is_some()
+    }
+
     pub fn has_journal(&self) -> bool {
         self.state.lock().layers.journal.is_some()
     }
@@ -59,7 +76,8 @@ impl Disk {
         self.state.lock().layers.journal.as_ref().is_some_and(|journal| journal.base_generation() <= durable_generation)
     }
 
-    pub(super) fn abandon_journal(&self) {
+    /// Makes every later process refuse the guest.
+    pub(crate) fn abandon_journal(&self) {
         self.state.lock().layers.journal.take().into_iter().for_each(WriteJournal::abandon);
     }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{DiskKey, DiskName, Head, Holder, LogDescriptor, LogId};
+use wakedisk_format::{AttachmentId, DiskKey, DiskName, Head, Holder, LogDescriptor, LogId};
+use wakedisk_journal::WriteJournal;
 use wakedisk_store::{Class, ETag, Object};
 
 use super::DiskManager;
@@ -34,6 +35,8 @@ impl ReceivingLog {
 pub struct HandoverTarget {
     holder: Holder,
     next_number: Arc<AtomicU64>,
+    /// False for a process of release 0.4.0.
+    pub has_journals: bool,
     _entries: Arc<[HolderEntryGuard]>,
 }
 
@@ -47,6 +50,24 @@ pub struct MovedHead {
     /// So that the guest does not depend on the key store meanwhile.
     #[serde(default)]
     keys: Vec<ExportedKeys>,
+    /// The attachment id and the wake nonce of the write journal that the predecessor has left.
+    #[serde(default)]
+    journal: Option<(u128, u64)>,
+}
+
+impl MovedHead {
+    /// Returns the attachment id of the write journal that moves with the disk.
+    pub fn get_journal_id(&self) -> Option<AttachmentId> {
+        self.journal.map(|(id, _)| id.into())
+    }
+
+    /// Fails if another process has begun to resume the disk from `journal`. Rule `AdoptOnlyUnresumedJournal`.
+    pub fn check_journal(&self, journal: &WriteJournal) -> Result<()> {
+        match self.journal.is_some_and(|(_, wake_nonce)| journal.is_adoptable(wake_nonce)) {
+            true => Ok(()),
+            false => Err(EngineError::Conflict(format!("disk {} was resumed since its hand-over", self.name))),
+        }
+    }
 }
 
 /// Returns whether the process of `log_id` can continue from `head`, which has the attachment of a hand-over to that log.
@@ -78,7 +99,7 @@ impl DiskManager {
         for entry in entries.iter() {
             entry.wait_until_written().await;
         }
-        Ok(HandoverTarget { holder, next_number: Arc::new(first_number.into()), _entries: entries })
+        Ok(HandoverTarget { holder, next_number: Arc::new(first_number.into()), has_journals: true, _entries: entries })
     }
 
     /// Waits for the checkpoints of `disk` that are running or queued, which would delay [`Self::hand_over_disk`].
@@ -96,6 +117,11 @@ impl DiskManager {
             let _entry = manager.heads.index_writer.prepare_handover_entry(&holder, &name);
             let (log_id, attachment) =
                 (holder.log_id, Attachment { id: disk.attachment_id(), ..manager.generate_attachment() });
+            // Rule `AbandonJournalBeforeRollback`: the journal would lack the writes that such a successor completes.
+            if !target.has_journals {
+                disk.abandon_journal();
+            }
+            let has_journal = disk.record_handover(attachment.wake_nonce);
             let transition =
                 move |head: &mut Head| protocol::head::hand_over_disk(head, holder.clone(), attachment.wake_nonce);
             let StoredHead { key, head, etag, .. } = match disk.sleep(transition).await {
@@ -113,6 +139,7 @@ impl DiskManager {
                 etag: etag.0,
                 object,
                 keys: disk.keys().export_keys(),
+                journal: has_journal.then_some((attachment.id.into(), attachment.wake_nonce)),
             })
         });
         handover.await

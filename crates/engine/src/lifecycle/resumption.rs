@@ -1,4 +1,4 @@
-//! Continues an attachment of this machine's previous process, which has suspended the disk or crashed.
+//! Continues an attachment of this machine's previous process, which has suspended the disk or crashed, perhaps during a hand-over.
 //!
 //! That is a re-attachment by a process whose memory comes from the write journal. See `journal/guest-survival.md`.
 
@@ -15,7 +15,7 @@ use crate::disk::{Disk, Replay};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::{Attachment, can_resume_from_journal, resume_from_journal};
 
-/// The caller has exclusive use of `journal`, which shows that every process that has held the disk with it has exited.
+/// The caller has exclusive use of `journal`, which shows that every process that has served the disk with it has exited.
 pub(crate) async fn resume_disk(manager: &DiskManager, name: &DiskName, journal: WriteJournal) -> Result<Arc<Disk>> {
     manager.run_exclusively(name, async move |manager, name| open_disk(&manager, &name, journal).await).await
 }
@@ -44,8 +44,10 @@ async fn open_disk(manager: &DiskManager, name: &DiskName, journal: WriteJournal
             result => result?,
         };
         if let Some(holder) = current.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-            // Rule `SkipLeaseOnlyOfJournalOwner`: only a process with this journal has held the disk with `attachment`.
-            manager.recoverer.record_exited_writer(holder.log_id);
+            // Rules `SkipLeaseOnlyOfJournalOwner` and `AwaitLeaseOfSuccessor`: the holder with any other nonce had this journal.
+            if !replay.journal.is_in_transit(attachment.wake_nonce) {
+                manager.recoverer.record_exited_writer(holder.log_id);
+            }
             current =
                 manager.recoverer.release_attachment(current, &mut recovered_log).await?.ok_or_else(describe_end)?;
             continue;

@@ -378,12 +378,16 @@ impl Journal {
         Self { storage, budget, name: disk.name().clone(), attachment_id: disk.attachment_id() }
     }
 
+    pub fn open(&self) -> Result<WriteJournal, wakedisk_journal::JournalError> {
+        WriteJournal::open(Box::new(self.storage.clone()), self.budget.clone(), self.attachment_id)
+    }
+
     /// The resumption runs in the process of `host`, and starts now. It returns `None` if that crashes.
     pub fn start_resumption(
         &self,
         host: &Host,
     ) -> impl Future<Output = Option<Result<Arc<Disk>, EngineError>>> + use<> {
-        let journal = WriteJournal::open(Box::new(self.storage.clone()), self.budget.clone(), self.attachment_id);
+        let journal = self.open();
         let (engine, name) = (host.engine.clone(), self.name.clone());
         host.process.run(async move {
             engine.resume_disk(&name, journal.map_err(|error| EngineError::Conflict(error.to_string()))?).await

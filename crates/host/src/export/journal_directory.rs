@@ -111,7 +111,7 @@ impl JournalDirectory {
     }
 
     fn find_journal_path(&self, id: AttachmentId) -> Option<PathBuf> {
-        Some(self.find_directory()?.join(format!("{id}.{JOURNAL_EXTENSION}"))).filter(|path| path.exists())
+        Some(self.find_directory()?.join(format!("{id}.{JOURNAL_EXTENSION}"))).filter(|path| path.is_file())
     }
 
     fn get_saved_header_path(&self, id: AttachmentId) -> PathBuf {

@@ -7,6 +7,7 @@ pub mod crash_attribution;
 mod descriptor_shortage;
 pub mod exports;
 mod file_export;
+pub mod handover;
 mod journal_directory;
 pub mod limiter;
 mod metered_device;

@@ -85,17 +85,25 @@ fn check_not_draining(exports: &Exports) -> Result<(), Failure> {
     }
 }
 
+fn postpone_resumption(error: HostError) -> Failure {
+    Failure::Postponed(error.into_api_error().message)
+}
+
 fn refuse_journal(cause: impl ToString) -> Failure {
     Failure::Refused(HostError::new(ErrorKind::Conflict, cause.to_string()))
 }
 
-async fn open_journal(exports: &Exports, attachment_id: AttachmentId) -> Result<WriteJournal, Failure> {
+/// Locks and verifies a journal. The inner error says why no process can ever resume from it.
+pub(super) async fn open_journal(
+    exports: &Exports,
+    attachment_id: AttachmentId,
+) -> HostResult<Result<WriteJournal, String>> {
     let budget = exports.journal_budget.clone();
     let storage = exports.sockets.open_journal(attachment_id, budget.get_max_journal_size()).await;
-    let storage = storage.map_err(|error| Failure::Postponed(format!("{error:#}")))?;
-    let storage = storage.ok_or_else(|| refuse_journal("its write journal is missing"))?;
+    let storage = storage.map_err(|error| HostError::new(ErrorKind::Busy, format!("{error:#}")))?;
+    let Some(storage) = storage else { return Ok(Err("its write journal is missing".to_owned())) };
     let open = exports.environment.run_blocking(move || WriteJournal::open(storage, budget, attachment_id));
-    open.await.map_err(refuse_journal)
+    Ok(open.await.map_err(|error| error.to_string()))
 }
 
 async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId) -> Result<(), Failure> {
@@ -103,7 +111,7 @@ async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId)
     if exports.list_exports().iter().any(|export| export.disk().attachment_id() == attachment_id) {
         return Ok(());
     }
-    let journal = open_journal(exports, attachment_id).await?;
+    let journal = open_journal(exports, attachment_id).await.map_err(postpone_resumption)?.map_err(refuse_journal)?;
     let ExportDescription { disk, options, limits, store, io_totals } =
         serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
     if store != exports.config.store_name {
@@ -132,5 +140,5 @@ async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId)
         };
         Ok(resume.await)
     });
-    resumption.await.map_err(|error| Failure::Postponed(error.into_api_error().message))?
+    resumption.await.map_err(postpone_resumption)?
 }

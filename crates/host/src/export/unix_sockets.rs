@@ -131,7 +131,8 @@ impl Sockets for UnixSockets {
         attachment_id: AttachmentId,
         capacity: usize,
     ) -> anyhow::Result<Option<Box<dyn Storage>>> {
-        let file = self.run_job(move |directory| directory.journals.open_journal(attachment_id, capacity)).await?;
+        let open_file = || self.run_job(move |directory| directory.journals.open_journal(attachment_id, capacity));
+        let file = retry_during_shortage("open a write journal", open_file).await?;
         Ok(file.map(|file| Box::new(file) as _))
     }
 

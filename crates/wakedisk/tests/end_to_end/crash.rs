@@ -275,10 +275,41 @@ async fn survivor_of_an_upgrade_resumes_the_disks_of_the_process_that_died() {
         if !is_successor_killed {
             host.switch_to(successor).await.unwrap();
         }
-        // The head of a disk that was on its way to a dead successor matches no journal.
-        let survivors = if is_successor_killed { &guests[..1] } else { &guests };
-        fixture.verify_disks(survivors).await;
+        fixture.verify_disks(&guests).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guests_in_transit_continue_after_the_death_of_either_process_of_an_upgrade() {
+    let cases = [(true, false), (false, true), (true, true)];
+    futures::future::join_all(cases.map(async |(is_predecessor_killed, is_successor_killed)| {
+        let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+        let (host, peer, control) = (fixture.get_host(0), fixture.get_host(1), fixture.get_store_control());
+        let exports =
+            [write_unflushed(&fixture, Protocol::Nbd).await, write_unflushed(&fixture, Protocol::VhostUserBlk).await];
+        let fault = Fault::new(FaultKind::DropResponse).with_request_kind(RequestKind::Put);
+        control.add_fault(&fault.with_key_containing("heads/")).await.unwrap();
+        let (predecessor, successor) = (host.get_process(), host.spawn_successor(&[]).unwrap());
+        let have_swapped = async || peer.client().list_all_disks().await.unwrap().iter().all(|disk| disk.epoch > 1);
+        wait_until("the swaps of the hand-over", have_swapped).await;
+        for (process, is_killed) in [(&successor, is_successor_killed), (&predecessor, is_predecessor_killed)] {
+            if is_killed {
+                process.kill();
+            }
+        }
+        control.clear_faults().await.unwrap();
+        if !is_successor_killed {
+            host.switch_to(successor).await.unwrap();
+        } else if is_predecessor_killed {
+            host.restart().await.unwrap();
+        }
+        let are_resumed = async || read_metric(host.client(), "resumptions_total").await == 2.0;
+        wait_until("the resumptions", are_resumed).await;
+        for (attachment, _) in &exports {
+            assert_continues(&fixture, attachment).await.flush().await.unwrap();
+        }
+    }))
+    .await;
 }
 
 #[tokio::test]

@@ -179,19 +179,20 @@ impl DiskOracle {
     }
 
     /// Returns the session that has `attachment_id` already. Its guest reconnects, and assumes that none of its completed
-    /// writes is lost.
+    /// writes is lost. An adoption reads no head, so like a paused holder it may continue a guest that is fenced already.
     pub fn resume_session(
         &mut self,
         wake: AttemptIndex,
         attachment_id: AttachmentId,
+        is_adoption: bool,
     ) -> Result<Option<SessionIndex>, String> {
         let Some(index) = self.sessions.iter().position(|session| session.attachment_id == attachment_id) else {
             return Ok(None);
         };
         let (started_at, now) = (self.attempts[wake].window.start, self.advance_time());
-        if self.list_successors(&self.sessions[index]).any(|next| next.opened_at < started_at) {
+        if !is_adoption && self.list_successors(&self.sessions[index]).any(|next| next.opened_at < started_at) {
             return Err("an attachment was resumed after another guest had opened the disk".to_owned());
-        } else if self.is_restored_since(&self.sessions[index], started_at) {
+        } else if !is_adoption && self.is_restored_since(&self.sessions[index], started_at) {
             return Err("an attachment was resumed after a restore".to_owned());
         }
         self.discard_attempt(wake);

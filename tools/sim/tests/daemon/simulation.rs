@@ -1,6 +1,6 @@
 //! A short run of the simulator. CI also runs many more seeds with the `wakedisk-sim` binary.
 
-use wakedisk_sim::{FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED, run_seed, run_seeds};
+use wakedisk_sim::{FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED, FIRST_UPGRADE_SEED, run_seed, run_seeds};
 
 const BATCH_SEED_COUNT: u16 = 500;
 const MAX_SEED_COUNT: u64 = 1500;
@@ -94,6 +94,17 @@ const REQUIRED_TENANT_EVENTS: &[&str] = &[
     "tenant.key_rotated",
 ];
 
+const REQUIRED_UPGRADE_EVENTS: &[&str] = &[
+    "upgrade.both_crashed",
+    "upgrade.completed",
+    "upgrade.crash_at_adoption",
+    "upgrade.crash_at_request",
+    "upgrade.crash_in_transit",
+    "upgrade.disk_adopted",
+    "upgrade.predecessor_crashed",
+    "upgrade.successor_crashed",
+];
+
 #[test]
 fn keeps_the_promises_and_reaches_rare_paths() {
     run_until_reached(0, REQUIRED_EVENTS);
@@ -107,6 +118,11 @@ fn keeps_the_promises_with_log_servers() {
 #[test]
 fn keeps_the_promises_while_keys_are_missing() {
     run_until_reached(FIRST_TENANT_SEED, REQUIRED_TENANT_EVENTS);
+}
+
+#[test]
+fn keeps_the_promises_while_upgrades_crash() {
+    run_until_reached(FIRST_UPGRADE_SEED, REQUIRED_UPGRADE_EVENTS);
 }
 
 fn run_until_reached(base_seed: u64, required_events: &[&str]) {
@@ -127,9 +143,9 @@ fn run_until_reached(base_seed: u64, required_events: &[&str]) {
 #[test]
 fn repeats_the_trace_of_a_seed() {
     let run_on_new_thread = |seeds: Vec<u64>| std::thread::spawn(|| Vec::from_iter(seeds.into_iter().map(run_seed)));
-    let seeds = Vec::from_iter(
-        (0..60).chain([FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED].into_iter().flat_map(|seed| seed..seed + 20)),
-    );
+    let seeds = Vec::from_iter((0..60).chain(
+        [FIRST_LOG_SERVER_SEED, FIRST_TENANT_SEED, FIRST_UPGRADE_SEED].into_iter().flat_map(|seed| seed..seed + 20),
+    ));
     let (forward, backward) =
         (run_on_new_thread(seeds.clone()), run_on_new_thread(seeds.iter().rev().copied().collect()));
     let (forward, backward) = (forward.join().unwrap(), backward.join().unwrap());

@@ -344,7 +344,7 @@ impl Checkpointer {
                 disk.name(),
                 state.phase
             );
-            // A suspension whose response is lost can end as `Fenced`. The next process checks what the head has.
+            // A suspension or hand-over whose response is lost can end as `Fenced`. The next process checks what the head has.
             let may_be_suspended = state.phase == Phase::Closing && state.layers.is_fully_committed();
             state.phase = Phase::Closed(cause);
             disk.closed.cancel();

@@ -6,6 +6,7 @@ mod detection;
 mod eviction;
 mod flushes;
 mod gc_queue;
+mod handover;
 mod head_index;
 mod holder_index;
 mod interim;

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wakedisk_api::Limits;
 use wakedisk_export::SharedFd;
 use wakedisk_store::AccessKey;
 
-use crate::sockets::{DetachedSocket, SocketOptions};
+use crate::export::handover::MovedDisk;
 
 /// Increment this when an earlier release could not decode what this one sends, or must not use its bucket. Version 2
-/// added files and format 5.
+/// added files, write journals and format 5.
 pub const PROTOCOL_VERSION: u32 = 2;
 
 pub fn get_control_path(socket_directory: &Path) -> PathBuf {
@@ -77,16 +76,4 @@ pub enum Transfer {
     },
     Disk(Box<MovedDisk>),
     Done,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct MovedDisk {
-    pub head: wakedisk_engine::MovedHead,
-    pub options: SocketOptions,
-    pub limits: Limits,
-    /// `None` from release 0.4.0.
-    pub io_totals: Option<wakedisk_api::IoTotals>,
-    pub socket: DetachedSocket,
-    /// A memory file with what the predecessor would have cached for the disk since `Resources`.
-    pub cache_entries: Option<SharedFd>,
 }

@@ -10,7 +10,7 @@
 //! | Serves each disk as it arrives | Pauses each guest, swaps its head to the successor's log, and sends `Disk` |
 //! | Sends `AdoptionReport`, and runs API requests | Sends `Done`, waits for the report, retires its log and exits |
 //!
-//! If either process fails, the other keeps the disks that it has. The others are lost as in a crash.
+//! If either process fails, the other keeps the disks that it has. It resumes the others from their write journals.
 
 mod command;
 mod container;

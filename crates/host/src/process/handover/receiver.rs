@@ -9,18 +9,16 @@ use anyhow::{Context, bail};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use wakedisk_api::Protocol;
 use wakedisk_cache::Cache;
-use wakedisk_engine::{DiskName, ReceivingLog};
-use wakedisk_export::{receive_message, send_message, wait_for_free_descriptors};
+use wakedisk_engine::{Disk, ReceivingLog};
+use wakedisk_export::{SharedFd, receive_message, send_message, wait_for_free_descriptors};
 
 use super::container::refuse_main_process;
 use super::descriptor_limit::check_descriptor_limit;
-use super::messages::{
-    AdoptionReport, MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path,
-};
-use crate::error::{HostError, HostResult};
-use crate::export::exports::{ExportSource, Exports};
+use super::messages::{AdoptionReport, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
+use crate::error::HostResult;
+use crate::export::exports::Exports;
+use crate::export::handover::{MovedDisk, adopt_export};
 use crate::export::socket_directory::refuse_block_devices;
 use crate::export::unix_sockets::UnixSockets;
 use crate::settings::Settings;
@@ -104,7 +102,7 @@ impl Predecessor {
                 match receive_message(&mut stream).await {
                     Ok(Transfer::Disk(disk)) => {
                         let name = disk.head.name.clone();
-                        let adoption = adopt_disk(exports.clone(), cache.clone(), log.clone(), disk);
+                        let adoption = adopt_disk(exports.clone(), cache.clone(), log.clone(), *disk);
                         adoptions.spawn(async move {
                             let _permit = permit;
                             (name, adoption.await)
@@ -133,7 +131,6 @@ impl Predecessor {
                     }
                 }
             }
-            exports.incoming_attachments.lock().clear();
             // A predecessor that has died does not read it.
             drop(send_message(&mut stream, &AdoptionReport { adopted_disks }).await);
             drop(stream);
@@ -143,6 +140,7 @@ impl Predecessor {
             // The predecessor may have changed it after this process started.
             exports.cordon.load(&exports.engine).await;
             exports.release_unserved_attachments(&previous_ids).await;
+            exports.incoming_attachments.lock().clear();
         })
     }
 }
@@ -151,34 +149,27 @@ async fn adopt_disk(
     exports: Arc<Exports>,
     cache: Arc<Cache>,
     log: ReceivingLog,
-    disk: Box<MovedDisk>,
+    mut moved: MovedDisk,
 ) -> HostResult<()> {
-    let MovedDisk { head, options, limits, io_totals, socket, cache_entries } = *disk;
-    let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
-    let adoption = exports.run_exclusively(&name, async move |exports, name| {
-        let disk = exports.engine.adopt_disk(&name, log, head).await?;
-        // Its wake was still running at the last check. The page cache may have completed writes that the disk lacks.
-        if options.protocol == Protocol::BlockDevice {
-            disk.abandon_attachment().await;
-            return Err(HostError::invalid_argument("protocol block-device has been removed"));
-        }
-        let owner = disk.id().into();
-        let insertion = async {
-            let permit = CACHE_INSERTION_PERMITS.acquire().await;
-            tokio::task::spawn_blocking(move || {
-                let (_permit, mut file, mut entries) = (permit, cache_entries?.0, Vec::new());
-                file.read_to_end(&mut entries).ok()?;
-                drop(file);
-                cache.insert_retained(owner, entries.into());
-                Some(())
-            })
-            .await
-        };
-        drop(tokio::time::timeout(CACHE_INSERTION_TIMEOUT, insertion).await);
+    let cache_entries = moved.cache_entries.take();
+    let prepare_guest = async move |disk: Arc<Disk>, socket| {
+        let insertion = insert_cache_entries(cache, disk.id().into(), cache_entries);
+        _ = tokio::time::timeout(CACHE_INSERTION_TIMEOUT, insertion).await;
         // A server that cannot duplicate its connection disconnects the guest.
         wait_for_free_descriptors(&socket).await;
-        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await;
-        export.map(|export| export.device.add_earlier_totals(io_totals))
+        socket
+    };
+    adopt_export(&exports, log, moved, prepare_guest).await
+}
+
+async fn insert_cache_entries(cache: Arc<Cache>, owner: u128, file: Option<SharedFd>) {
+    let permit = CACHE_INSERTION_PERMITS.acquire().await;
+    let insertion = tokio::task::spawn_blocking(move || {
+        let (_permit, mut file, mut entries) = (permit, file?.0, Vec::new());
+        file.read_to_end(&mut entries).ok()?;
+        drop(file);
+        cache.insert_retained(owner, entries.into());
+        Some(())
     });
-    adoption.await
+    drop(insertion.await);
 }

@@ -30,14 +30,13 @@ use wakedisk_store::S3Backend;
 use super::command::UpgradeReport;
 use super::container::{SUBREAPER_VARIABLE, is_awaited_by_init, refuse_main_process};
 use super::descriptor_limit::check_descriptor_limit;
-use super::messages::{
-    AdoptionReport, MovedDisk, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path,
-};
+use super::messages::{AdoptionReport, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
 use super::orphan::Orphan;
 use crate::error::{HostError, HostResult};
+use crate::export::Export;
 use crate::export::exports::Exports;
+use crate::export::handover::{hand_over_export, prepare_move};
 use crate::export::unix_sockets::UnixSockets;
-use crate::export::{Export, Phase};
 use crate::settings::config_file::REPLACE_FLAG;
 
 /// Bounds the uploads that compete with those for which a paused guest waits.
@@ -203,13 +202,9 @@ impl ControlSocket {
         let ready = receive_message(&mut stream).await;
         let ready: Ready = ready.context("the new process failed to start; its log says why")?;
         let target = self.exports.engine.resolve_handover_target(LogId::from(ready.log_id)).await;
-        Ok(SuccessorProcess {
-            stream,
-            target: target.context("cannot find the new process in the store")?,
-            ready,
-            protocol_version,
-            upgrade: None,
-        })
+        let mut target = target.context("cannot find the new process in the store")?;
+        target.has_journals = protocol_version == PROTOCOL_VERSION;
+        Ok(SuccessorProcess { stream, target, ready, protocol_version, upgrade: None })
     }
 
     /// Returns the version of the protocol that both processes have.
@@ -373,7 +368,7 @@ impl ControlSocket {
             receive_message(stream).await
         };
         let Ok(AdoptionReport { adopted_disks }) = finish_transfer.await else {
-            // A disk in transit has no journal, so its file's requests would wait for a resumption that cannot come.
+            // The requests of a file without a journal would wait for a resumption that cannot come.
             for &id in mover.detached_ids.lock().await.iter() {
                 if let Err(error) = self.exports.sockets.release_attachment(id).await {
                     tracing::warn!(attachment_id = %id, error = format!("{error:#}"), "cannot remove a lost export");
@@ -381,7 +376,9 @@ impl ControlSocket {
             }
             lost_disks.extend(moved_disks);
             let (lost_count, names) = (lost_disks.len(), lost_disks.join(", "));
-            bail!("the new process died with {lost_count} disks ({names}); the previous one keeps serving the others");
+            bail!(
+                "the new process died with {lost_count} disks ({names}); the previous one resumes them, and keeps the others"
+            );
         };
         lost_disks.extend(moved_disks.difference(&adopted_disks).cloned());
         let report = UpgradeReport { pid, version, moved_disk_count: adopted_disks.len(), lost_disks };
@@ -420,31 +417,16 @@ impl Mover {
     /// Returns false if the guest was not touched. After an error it is disconnected.
     async fn move_export(self: Arc<Self>, exports: Arc<Exports>, export: Arc<Export>) -> HostResult<bool> {
         let _permit = self.permits.acquire().await;
-        export.disk().prepare_handover().await;
-        exports.engine.wait_for_checkpoints(export.disk()).await;
-        let is_serving = export.get_phase() == Phase::Serving && !export.disk().is_released_to_wake();
-        if !is_serving || is_peer_closed(&*self.stream.lock().await) {
+        if !prepare_move(&exports, &export).await || is_peer_closed(&*self.stream.lock().await) {
             return Ok(false);
         }
         self.detached_ids.lock().await.push(export.disk().attachment_id());
         let started_at = Instant::now();
-        let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
-        let drain_time = started_at.elapsed();
-        let head = exports.engine.hand_over_disk(export.disk().name(), self.target.clone()).await;
-        exports.remove_export(&export);
-        // The successor creates its own, for the head's new wake nonce.
-        exports.remove_journal(export.disk().attachment_id()).await;
-        let cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
-        let message = Transfer::Disk(Box::new(MovedDisk {
-            head: head?,
-            options: export.options,
-            limits,
-            io_totals: Some(export.device.get_totals()),
-            socket,
-            cache_entries,
-        }));
+        let mut moved = hand_over_export(&exports, &export, self.target.clone()).await?;
+        moved.cache_entries = create_memory_file(&self.cache.take_retained(export.disk().id().into())).ok();
+        let message = Transfer::Disk(Box::new(moved));
         let result = send_message(&mut *self.stream.lock().await, &message).await;
-        tracing::debug!(disk = %export.disk().name(), ?drain_time, total_time = ?started_at.elapsed(), "handed the disk over");
+        tracing::debug!(disk = %export.disk().name(), total_time = ?started_at.elapsed(), "handed the disk over");
         result.map(|()| true).map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot send it: {error}")))
     }
 }

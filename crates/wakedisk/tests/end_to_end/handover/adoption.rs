@@ -13,6 +13,7 @@ use wakedisk_dev_cluster::Process;
 use wakedisk_export::{receive_message, send_message};
 
 use super::*;
+use crate::restart::wait_until_resumed;
 
 type Export = (Attachment, std::sync::Arc<dyn BlockDevice>);
 
@@ -148,13 +149,12 @@ async fn command_names_the_disks_of_a_successor_that_dies_without_descriptors() 
     let output = upgrade.await.unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(1) && message.contains("2 disks (nbd, vhost-user-blk)"), "{message}");
-    let attachment = fixture.wake_disk(&stalled.disk, 0, true).await;
-    let client = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
-    assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    wait_until_resumed(&fixture, &stalled).await;
+    assert_eq!(connect_client(&stalled).await.read(0, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn disk_whose_predecessor_died_after_its_swap_is_released() {
+async fn disk_without_a_journal_whose_predecessor_died_after_its_swap_is_released() {
     let fixture = Fixture::start(StoreKind::DevStore, 2).await;
     let (host, peer) = (fixture.get_host(0), fixture.get_host(1));
     let (_, moved) = write_unflushed(&fixture, Protocol::Nbd).await;
@@ -163,6 +163,7 @@ async fn disk_whose_predecessor_died_after_its_swap_is_released() {
     wait_for_first_adoption(&successor).await;
     let get_disk = async || peer.client().list_all_disks().await.unwrap().pop().unwrap();
     wait_until("the swap of the head", async || get_disk().await.epoch > stalled.epoch).await;
+    fs::remove_file(crate::crash::find_journal(&host, &stalled)).unwrap();
     host.kill();
     fixture.get_store_control().clear_faults().await.unwrap();
     host.switch_to(successor).await.unwrap();

@@ -1,0 +1,88 @@
+//! Moves one export between the two processes of an upgrade.
+//!
+//! Its write journal stays in place, unlocked, until the successor opens it. If either process dies before that, the
+//! export is resumed from the journal as after any crash.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wakedisk_api::{IoTotals, Limits, Protocol};
+use wakedisk_engine::{Disk, DiskName, HandoverTarget, MovedHead, ReceivingLog};
+use wakedisk_export::SharedFd;
+use wakedisk_journal::WriteJournal;
+
+use crate::error::{HostError, HostResult};
+use crate::export::exports::{ExportSource, Exports};
+use crate::export::resumption::open_journal;
+use crate::export::{Export, Phase};
+use crate::sockets::{DetachedSocket, SocketOptions};
+
+/// It crosses releases, so a new field needs `#[serde(default)]`.
+#[derive(Serialize, Deserialize)]
+pub struct MovedDisk {
+    pub head: MovedHead,
+    pub options: SocketOptions,
+    pub limits: Limits,
+    /// `None` from release 0.4.0.
+    pub io_totals: Option<IoTotals>,
+    pub socket: DetachedSocket,
+    /// A memory file with what the predecessor would have cached for the disk since it shared the cache.
+    pub cache_entries: Option<SharedFd>,
+}
+
+/// Does the part of a move that the guest need not pause for. Returns false if the export is no longer served.
+pub async fn prepare_move(exports: &Exports, export: &Export) -> bool {
+    export.disk().prepare_handover().await;
+    exports.engine.wait_for_checkpoints(export.disk()).await;
+    export.get_phase() == Phase::Serving && !export.disk().is_released_to_wake()
+}
+
+/// Pauses the guest, and makes `target` the holder. An error disconnects the guest. The caller runs exclusively.
+pub async fn hand_over_export(
+    exports: &Exports,
+    export: &Arc<Export>,
+    target: HandoverTarget,
+) -> HostResult<MovedDisk> {
+    let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
+    let has_journals = target.has_journals;
+    let head = exports.engine.hand_over_disk(export.disk().name(), target).await;
+    exports.remove_export(export);
+    if !has_journals {
+        exports.remove_journal(export.disk().attachment_id()).await;
+    }
+    let (options, io_totals) = (export.options, Some(export.device.get_totals()));
+    Ok(MovedDisk { head: head?, options, limits, io_totals, socket, cache_entries: None })
+}
+
+/// Locks the journal of `head`. Returns `None` if it has none from which any process could resume the disk.
+async fn open_moved_journal(exports: &Exports, head: &MovedHead) -> HostResult<Option<WriteJournal>> {
+    let Some(attachment_id) = head.get_journal_id() else { return Ok(None) };
+    let journal = open_journal(exports, attachment_id).await?.ok();
+    journal.iter().try_for_each(|journal| head.check_journal(journal))?;
+    Ok(journal)
+}
+
+/// Serves `moved`, which was handed to `log`. `prepare_guest` runs once its disk is open, and before the guest continues.
+pub async fn adopt_export<F: Future<Output = DetachedSocket> + Send>(
+    exports: &Arc<Exports>,
+    log: ReceivingLog,
+    moved: MovedDisk,
+    prepare_guest: impl FnOnce(Arc<Disk>, DetachedSocket) -> F + Send + 'static,
+) -> HostResult<()> {
+    let MovedDisk { head, options, limits, io_totals, socket, .. } = moved;
+    let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
+    let adoption = exports.run_exclusively(&name, async move |exports, name| {
+        let journal = open_moved_journal(&exports, &head).await?;
+        let disk = exports.engine.adopt_disk(&name, log, head).await?;
+        // Its wake was still running at the last check. The page cache may have completed writes that the disk lacks.
+        if options.protocol == Protocol::BlockDevice {
+            disk.abandon_attachment().await;
+            return Err(HostError::invalid_argument("protocol block-device has been removed"));
+        }
+        journal.into_iter().for_each(|journal| disk.adopt_journal(journal));
+        let socket = prepare_guest(disk.clone(), socket).await;
+        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await;
+        export.map(|export| export.device.add_earlier_totals(io_totals))
+    });
+    adoption.await
+}
