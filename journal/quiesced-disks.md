@@ -14,3 +14,6 @@ that has it, whether or not the client really has left. A disconnection is only 
 
 **Cost.** Two swaps of the head for each disconnection that no sleep follows within a second, and the next client's first write waits for the second one.
 Flushes are not affected. A disk that never had a client is not marked.
+
+**A resize** of such a disk at first ended the attachment, like that of any sleeping disk, so a holder that had only been paused could not take its client back.
+Refusing the resize would have brought the problem back for a crashed holder. It now keeps the attachment: a re-attachment starts from the head, takes its size, and announces that to the guest.

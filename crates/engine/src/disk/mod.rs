@@ -112,6 +112,7 @@ pub struct Disk {
     requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
     history_saved: Notify,
+    resized_elsewhere: Notify,
     /// See [`Self::begin_chain_compaction`].
     chain_compaction: Arc<tokio::sync::Mutex<()>>,
     /// Signals the change to [`Phase::Closed`].
@@ -171,6 +172,7 @@ impl Disk {
             requests,
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
+            resized_elsewhere: Notify::new(),
             chain_compaction: Arc::default(),
             closed: CancellationToken::new(),
             services,
@@ -302,6 +304,11 @@ impl Disk {
     pub async fn wait_until_closed(&self) -> String {
         self.closed.cancelled().await;
         self.get_close_error().to_string()
+    }
+
+    /// Returns once a re-attachment has found that another host has resized the disk. Only one task may wait.
+    pub async fn wait_until_resized_elsewhere(&self) {
+        self.resized_elsewhere.notified().await;
     }
 
     pub(crate) fn is_closed(&self) -> bool {

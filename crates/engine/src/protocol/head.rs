@@ -10,8 +10,8 @@ use wakedisk_format::{
     Successor,
 };
 
-use super::head_check::check_transition;
 pub(crate) use super::head_check::may_be_reattached;
+use super::head_check::{check_transition, is_interrupted_while_quiesced};
 
 /// The random values that tell one opening of a disk from every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -337,12 +337,13 @@ pub(crate) fn end_attachment(head: &mut Head) {
     replace_attachment(head, Attachment { id: 0.into(), wake_nonce: head.wake_nonce });
 }
 
-/// A guest that knows the previous size must not continue, as in rule `ReplaceAttachmentOnRestore`.
+/// The holder of an interrupted attachment may still re-attach the disk, and learns the size then. Any other guest that
+/// knows the previous size must not continue, as in rule `ReplaceAttachmentOnRestore`.
 pub(crate) fn grow_sleeping_disk(head: &mut Head, size: u64, replacement: Attachment) {
-    if size != head.size {
-        grow_disk(head, size);
+    if size != head.size && !is_interrupted_while_quiesced(head) {
         replace_attachment(head, replacement);
     }
+    grow_disk(head, size);
 }
 
 /// Leaves `replacement.wake_nonce` in `restore_nonce`. Rules `RestoreOnlyUnmarked` and `ReplaceAttachmentOnRestore`.

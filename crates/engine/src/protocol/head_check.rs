@@ -11,6 +11,11 @@ pub(crate) fn may_be_reattached(head: &Head) -> bool {
     head.epoch > 0 && head.watermark.epoch <= head.epoch && head.attachment_id != 0.into()
 }
 
+/// Returns whether a takeover has released `head` with every write that its holder has completed.
+pub(super) fn is_interrupted_while_quiesced(head: &Head) -> bool {
+    head.is_quiesced && !head.is_resumable
+}
+
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
     if old.get_undelete_source().is_some() && new.state != DiskState::Live {
@@ -98,7 +103,8 @@ fn check_content(old: &Head, new: &Head) -> Result<(), Violation> {
     let is_reattachment = new.holder.is_some() && new.wake_nonce == old.wake_nonce;
     if old.holder.is_none() && !is_reattachment && (old.state, new.state) == (DiskState::Live, DiskState::Live) {
         check_rule(new.generation == old.generation, "only a restore changes the generation of a sleeping disk")?;
-        check_rule(new.size == old.size || is_attachment_replaced, "resizing a sleeping disk ends its attachment")?;
+        let may_grow = is_attachment_replaced || is_interrupted_while_quiesced(old);
+        check_rule(new.size == old.size || may_grow, "resizing a sleeping disk ends its attachment")?;
         check_rule(new.manifest == old.manifest || new.epoch > old.epoch, "IncrementEpochForMaintenance")?;
     }
     Ok(())

@@ -18,6 +18,7 @@ pub mod resumption;
 pub mod socket_directory;
 pub mod unix_sockets;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -134,6 +135,14 @@ impl Export {
 
     pub fn announce_size(&self) {
         self.socket.announce_size();
+    }
+
+    /// Tells the guest each size that the disk has got during an interruption of its attachment.
+    pub async fn announce_remote_resizes(&self) -> Infallible {
+        loop {
+            self.disk().wait_until_resized_elsewhere().await;
+            self.announce_size();
+        }
     }
 
     /// Changes the phase from `Serving` to `Lost`. Returns false in any other phase.

@@ -37,6 +37,7 @@ pub struct MockSocket {
     /// The encoded description of the disk that was suspended last.
     pub preserved_description: Mutex<String>,
     pub journals: Mutex<BTreeMap<AttachmentId, wakedisk_journal::MemoryStorage>>,
+    pub size_announcement_count: Mutex<usize>,
 }
 
 #[async_trait]
@@ -65,6 +66,10 @@ impl GuestSocket for MockSocket {
 
     async fn detach(&self) -> DetachedSocket {
         DetachedSocket::Nbd(Default::default())
+    }
+
+    fn announce_size(&self) {
+        *self.size_announcement_count.lock() += 1;
     }
 }
 

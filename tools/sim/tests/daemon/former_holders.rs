@@ -374,3 +374,32 @@ async fn quiesced_disk_completes_a_write_only_after_its_head_has_changed() {
         assert_snapshot_has_write(&peer, "new").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resize_of_a_quiesced_disk_keeps_the_attachment_of_its_paused_holder() {
+    for has_flush_in_log in [false, true] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        match has_flush_in_log {
+            true => disk.flush().await.unwrap(),
+            false => drop(holder.client.create_snapshot("disk", "checkpoint").await.unwrap()),
+        }
+        disk.record_disconnection();
+        sleep(Duration::from_secs(5)).await;
+        holder.process.pause();
+        wait_for_takeover(&peer).await;
+        peer.client.resize_disk("disk", 2 * DISK_SIZE).await.unwrap();
+        holder.process.resume();
+        disk.write(BLOCK_SIZE as u64, UNFLUSHED_DATA.into()).await.unwrap();
+        disk.write(DISK_SIZE, UNFLUSHED_DATA.into()).await.unwrap();
+        disk.flush().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(*holder.socket.size_announcement_count.lock(), 1, "has_flush_in_log={has_flush_in_log}");
+        holder.process.crash();
+        wait_for_takeover(&peer).await;
+        let woken = wake_disk(&peer, "disk").await;
+        for offset in [0, BLOCK_SIZE as u64, DISK_SIZE] {
+            assert!(woken.read(offset, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA, "offset={offset}");
+        }
+    }
+}
