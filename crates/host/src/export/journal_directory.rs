@@ -5,11 +5,12 @@
 //! | `journals` | A directory, or if `--socket-dir` is not in tmpfs, a link to one in `/dev/shm` |
 //! | `journals/ID.journal` | The journal of an attachment |
 //! | `journals/store` | The result of the check of the store, until a graceful stop |
+//! | `journals/owner` | See [`crate::export::shared_memory`] |
 //! | `ID.resume` | The header of a suspended disk's journal, if that would not outlast the daemon's container |
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -19,12 +20,12 @@ use wakedisk_journal::{Budget, MappedFile, Origin, WriteJournal, read_boot_id};
 use wakedisk_store::Capabilities;
 
 use crate::export::crash_attribution::JOURNAL_EXTENSION;
+use crate::export::shared_memory::{SHARED_MEMORY_PATH, create_linked_directory, remove_linked_directory};
 use crate::sockets::ExportDescription;
 
 pub const SAVED_HEADER_EXTENSION: &str = "resume";
 const DIRECTORY_NAME: &str = "journals";
 const STORE_CHECK_FILE_NAME: &str = "store";
-const SHARED_MEMORY_PREFIX: &str = "/dev/shm/wakedisk-journals-";
 
 /// Needs no fsync: a crash of the machine also ends the guests. Release 0.4.0 leaves the same file, without `boot_id`.
 #[derive(Serialize, Deserialize)]
@@ -78,17 +79,13 @@ impl JournalDirectory {
         }
         let link = self.get_path();
         remove_file(&link).or_else(|_| fs::remove_dir_all(&link))?;
-        let path = match is_in_tmpfs(&self.socket_directory)? {
-            true => link.clone(),
-            false => format!("{SHARED_MEMORY_PREFIX}{:016x}", rand::random::<u64>()).into(),
-        };
-        let is_usable = is_in_tmpfs(path.parent().expect("the path has a file name")).unwrap_or(false);
-        ensure!(is_usable, "write journals need a tmpfs, and neither --socket-dir nor /dev/shm is in one");
-        DirBuilder::new().mode(0o700).create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        if path != link {
-            symlink(&path, link).inspect_err(|_| drop(fs::remove_dir(&path)))?;
+        if is_in_tmpfs(&self.socket_directory)? {
+            DirBuilder::new().mode(0o700).create(&link).with_context(|| format!("cannot create {}", link.display()))?;
+            return Ok(link);
         }
-        Ok(path)
+        let is_usable = is_in_tmpfs(SHARED_MEMORY_PATH.as_ref()).unwrap_or(false);
+        ensure!(is_usable, "write journals need a tmpfs, and neither --socket-dir nor /dev/shm is in one");
+        create_linked_directory(SHARED_MEMORY_PATH.as_ref(), &link)
     }
 
     /// Returns what an earlier process of this release, which has not stopped gracefully, found out about `store_name`.
@@ -103,11 +100,10 @@ impl JournalDirectory {
         Ok(fs::write(self.create_directory()?.join(STORE_CHECK_FILE_NAME), text)?)
     }
 
-    /// Ends a graceful stop. Fails unless it can also remove the directory, which must be in `/dev/shm` and empty.
+    /// Ends a graceful stop. Removes a directory in `/dev/shm` that has no journal.
     pub fn close(&self) -> anyhow::Result<()> {
         remove_file(&self.get_path().join(STORE_CHECK_FILE_NAME))?;
-        fs::remove_dir(fs::read_link(self.get_path())?)?;
-        Ok(fs::remove_file(self.get_path())?)
+        Ok(remove_linked_directory(&self.get_path())?)
     }
 
     fn find_journal_path(&self, id: AttachmentId) -> Option<PathBuf> {

@@ -15,6 +15,7 @@ pub mod mount_service;
 mod rate_quotas;
 pub mod restart;
 pub mod resumption;
+mod shared_memory;
 pub mod socket_directory;
 pub mod unix_sockets;
 

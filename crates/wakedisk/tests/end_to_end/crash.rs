@@ -313,6 +313,17 @@ async fn guests_in_transit_continue_after_the_death_of_either_process_of_an_upgr
 }
 
 #[tokio::test]
+async fn start_removes_the_journals_of_a_deleted_socket_directory() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (attachment, _)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    let path = fs::canonicalize(find_journal(&host, &attachment)).unwrap();
+    host.kill();
+    fs::remove_dir_all(host.get_socket_directory()).unwrap();
+    host.restart().await.unwrap();
+    assert!(!path.exists(), "{path:?} remains");
+}
+
+#[tokio::test]
 async fn sleep_and_a_graceful_stop_leave_no_guest_data() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (slept, _)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
