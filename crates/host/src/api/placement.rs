@@ -47,24 +47,20 @@ fn is_upgraded(host: &Host) -> bool {
     host.reason.is_some_and(ErrorReason::is_upgrade)
 }
 
+/// Describes a host that has not answered, from its log.
+fn describe_failed_host(info: HostInfo, state: HostState, error: String) -> Host {
+    let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = info;
+    let (error, log_servers, reason) = (Some(error), Vec::new(), None);
+    Host { name, api_url, zone, version, state, awake_disk_count, error, log_servers, reason }
+}
+
 fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo) -> Host {
-    let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = host;
     let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(began_at));
-    let (state, awake_disk_count, error) = match is_complete {
-        true => (HostState::Dead, 0, format!("taken over at {time}; `wakedisk list --host {name}` shows its disks")),
-        false => (HostState::Unreachable, awake_disk_count, format!("its takeover began at {time}")),
-    };
-    Host {
-        name,
-        api_url,
-        zone,
-        version,
-        state,
-        awake_disk_count,
-        error: Some(error),
-        log_servers: Vec::new(),
-        reason: None,
+    if !is_complete {
+        return describe_failed_host(host, HostState::Unreachable, format!("its takeover began at {time}"));
     }
+    let error = format!("taken over at {time}; `wakedisk list --host {}` shows its disks", host.name);
+    Host { awake_disk_count: 0, ..describe_failed_host(host, HostState::Dead, error) }
 }
 
 /// Returns the host that probably caches the data of a fork: the one on which its parent is awake, or else the one that
@@ -100,18 +96,7 @@ impl Daemon {
             Err(ApiError { kind: ErrorKind::Store, message, .. }) => (HostState::Stalled, message),
             Err(error) => (HostState::Unreachable, error.message),
         };
-        let HostInfo { name, api_url, zone, version, awake_disk_count, .. } = info.clone();
-        Host {
-            name,
-            api_url,
-            zone,
-            version,
-            state,
-            awake_disk_count,
-            error: Some(error),
-            log_servers: Vec::new(),
-            reason,
-        }
+        Host { reason, ..describe_failed_host(info.clone(), state, error) }
     }
 
     /// Probes the `logs` of one host, and returns its state under the log of its running process.
