@@ -596,9 +596,11 @@ It cannot, because a layer keeps the lowest pack that it has ever named.
 Of six runs at fa589976, none of which lost a write, three failed while the recorder itself stalled for up to 45 s on
 a saturated disk. They passed with the same seeds once it removed images in another thread, or ran in a tmpfs.
 
-One of the four final runs (`--seed 31 --file-share 0.4`) failed, both times while the store throttled. Neither was reproduced or fixed:
+One of the four final runs (`--seed 31 --file-share 0.4`) failed, both times while the store throttled. Neither was reproduced at the time:
 
 - `stall_not_reported`: a write waited 13 s, and `status` mostly had no `stall_reason`. It was the first write of a client that had reconnected after a
-  second, so it probably waited for the swaps that set and clear the quiesced flag.
+  second, so it probably waited for the swaps that set and clear the quiesced flag. Each throttled swap is reported only after 8 s, and
+  the write waits for two. A reason used to be derived from a list of causes, which had now missed one for the third time. A disk therefore tracks
+  its pending requests, and reports the oldest after 1 s whether or not it knows a cause (K426).
 - `takeover_without_cause`: 2.4 s after a hand-over, the successor and a peer took over the log of the replaced process, which had no disks, answered no
   probe and could not store its heartbeats. No guest saw an error. The check is probably too strict here.

@@ -11,6 +11,7 @@ mod history;
 mod info;
 mod journal;
 mod layers;
+mod pending_requests;
 mod prefetch;
 mod quiescence;
 mod read;
@@ -35,7 +36,7 @@ use wakedisk_block::{BlockDevice, BlockError, Extent, GuestScope, MAX_PAYLOAD_SI
 use wakedisk_format::{
     AttachmentId, ContentId, DiskId, DiskKey, DiskName, DiskTenant, InheritedContent, PackId, PackPosition,
 };
-use wakedisk_store::{Class, Environment, Requester, Store};
+use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
 use self::checkpointer::Checkpointer;
 pub(crate) use self::checkpointer::CheckpointerServices;
@@ -43,6 +44,7 @@ pub(crate) use self::compaction::PendingRewrite;
 pub(crate) use self::head_edit::HeadEdit;
 pub use self::info::{DiskDetails, DiskInfo, ParentInfo};
 use self::layers::Layers;
+use self::pending_requests::PendingRequests;
 pub(crate) use self::registry::OpenDisks;
 pub(crate) use self::replay::Replay;
 use self::state::{Access, CloseCause, Phase, State};
@@ -108,6 +110,7 @@ pub struct Disk {
     state: Mutex<State>,
     memory: Arc<MemoryAccount>,
     durability: Arc<DurabilityTracker>,
+    pending_requests: PendingRequests,
     /// The queue of the disk's checkpointer.
     requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
@@ -169,6 +172,7 @@ impl Disk {
             }),
             memory: replay.as_ref().map_or_else(|| MemoryAccount::new(services.memory.clone()), Replay::get_account),
             durability,
+            pending_requests: PendingRequests::default(),
             requests,
             generation_committed: Notify::new(),
             history_saved: Notify::new(),
@@ -286,7 +290,8 @@ impl Disk {
             Some(error) if state.is_quiesced => Some(format!("writes wait: {error}")),
             _ => health
                 .find_failure(|failure| failure.requester == reader)
-                .map(|failure| format!("reads wait: {failure}")),
+                .map(|failure| format!("reads wait: {failure}"))
+                .or_else(|| self.describe_stalled_request(&state)),
         };
         DiskStatus {
             epoch: state.epoch(),
@@ -298,6 +303,19 @@ impl Disk {
             stall_reason,
             failure: state.phase.describe_failure(self.name()),
         }
+    }
+
+    /// Reports the waits that have no failing request of their own, as in a series of throttled or slow ones.
+    fn describe_stalled_request(&self, state: &State) -> Option<String> {
+        let (stall, store) = (self.pending_requests.describe_stall()?, &self.services.store);
+        let is_throttled =
+            [Direction::Read, Direction::Write].iter().any(|kind| store.get_throttle_factor(*kind) > 1.0);
+        Some(match store.health().get_stall_cause() {
+            Some(error) => format!("{stall}: {error}"),
+            None if state.is_quiesced => format!("{stall}: after a reconnection, writes wait for a PUT of the disk's head"),
+            None if is_throttled => format!("{stall}, and the object store has throttled recent requests"),
+            None => stall,
+        })
     }
 
     /// Waits until the disk is asleep or lost to another host, and returns the reason.
@@ -382,7 +400,13 @@ impl Disk {
         }
     }
 
-    async fn apply_deadline<T>(&self, request: impl Future<Output = Result<T, BlockError>>) -> Result<T, BlockError> {
+    /// Every request of a guest that can wait passes through this. `kind` names it in a stall reason.
+    async fn serve_request<T>(
+        &self,
+        kind: &'static str,
+        request: impl Future<Output = Result<T, BlockError>>,
+    ) -> Result<T, BlockError> {
+        let _guard = self.pending_requests.add_request(kind);
         let request = self.get_guest_scope().instrument(request);
         let Some(deadline) = self.services.config.request_deadline else { return request.await };
         let result = tokio::time::timeout(deadline, request).await;
@@ -391,7 +415,7 @@ impl Disk {
 
     /// Runs `read` once no other host can have written to the disk before this call.
     async fn serve_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T, BlockError> {
-        self.apply_deadline(async {
+        self.serve_request("read", async {
             self.confirm_ownership().await?;
             Ok(read.await?)
         })
@@ -446,16 +470,16 @@ impl BlockDevice for Disk {
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), BlockError> {
         self.check_payload(offset, data.len())?;
-        self.apply_deadline(self.write_range(offset..offset + data.len() as u64, Some(&data))).await
+        self.serve_request("write", self.write_range(offset..offset + data.len() as u64, Some(&data))).await
     }
 
     async fn write_zeroes(&self, offset: u64, length: u64) -> Result<(), BlockError> {
         check_range(offset, length, self.size())?;
-        self.apply_deadline(self.write_range(offset..offset + length, None)).await
+        self.serve_request("write", self.write_range(offset..offset + length, None)).await
     }
 
     async fn flush(&self) -> Result<(), BlockError> {
-        self.apply_deadline(async { Ok(self.flush_writes().await?) }).await
+        self.serve_request("flush", async { Ok(self.flush_writes().await?) }).await
     }
 
     async fn get_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, BlockError> {

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{LogDescriptor, LogState, decode_object};
 use wakedisk_store::{Backend, ETag, ListPage, Object, PutCondition, StoreError};
@@ -276,4 +278,28 @@ async fn fsck_reports_no_record_as_damaged_after_corrupted_responses() {
     let checker = cluster.start_host_with_backend(create_corrupting_backend, |_| {}).await;
     assert_eq!(checker.check_disks().await.problems, [""; 0]);
     assert_eq!(holder.get_metric("checkpoints"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_each_kind_of_request_that_waits_although_the_store_has_not_failed() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    cluster.start_host().await.create_filled_disk("disk", 64).await;
+    let gate = host.hold_requests(Method::Get, "packs/");
+    let disk = host.wake_disk("disk").await;
+    let assert_reported = async |kind: &str, mut request: BoxFuture<'_, Result<(), BlockError>>| {
+        assert!(timeout(Duration::from_millis(900), &mut request).await.is_err(), "the {kind} did not wait");
+        assert_eq!(disk.get_status().stall_reason, None);
+        assert!(timeout(Duration::from_millis(200), &mut request).await.is_err(), "the {kind} did not wait");
+        assert_eq!(disk.get_status().stall_reason, Some(format!("a {kind} has waited for 1 s")));
+        drop(request);
+        assert_eq!(disk.get_status().stall_reason, None);
+    };
+    assert_reported("read", disk.read(0, BLOCK_SIZE).map_ok(drop).boxed()).await;
+    assert_reported("write", disk.write(0, vec![1; 512].into())).await;
+    assert_reported("write", disk.write_zeroes(0, 512)).await;
+    gate.open();
+    disk.write(0, vec![1; BLOCK_SIZE].into()).await.unwrap();
+    let _gate = host.hold_requests(Method::Put, "logs/");
+    assert_reported("flush", disk.flush()).await;
 }
