@@ -5,6 +5,7 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
@@ -14,6 +15,7 @@ use rustix::io::{Errno, ReadWriteFlags};
 use crate::index::{RECORD_SIZE, TAG_SIZE};
 use crate::layout::{Layout, ORIGIN_SIZE};
 use crate::persistence::HEADER_SIZE;
+use crate::writeback::Writeback;
 use crate::{Area, BLOCK_SIZE, CacheStorage, Position, StoreVersion};
 
 /// Buffered writes to one file hold its inode lock, so concurrent inserts need several files.
@@ -33,12 +35,14 @@ pub struct FileStorage {
 /// A locked directory and the cache files in it.
 struct Directory {
     handle: File,
-    data_files: Vec<File>,
+    data_files: Vec<Arc<File>>,
     /// The header shares a filesystem block with the first records, so it can be written on a full filesystem.
-    index_file: File,
-    tag_file: File,
-    origin_file: File,
+    index_file: Arc<File>,
+    tag_file: Arc<File>,
+    origin_file: Arc<File>,
     read_flags: ReadWriteFlags,
+    /// `None` in a tmpfs.
+    writeback: Option<Writeback>,
 }
 
 impl Directory {
@@ -66,7 +70,8 @@ impl Directory {
             open_private_file(&handle, "tags.cache", compute_offset(layout, layout.segment_count, TAG_SIZE))?;
         let origin_length = compute_offset(layout, layout.segment_count, ORIGIN_SIZE);
         let origin_file = open_private_file(&handle, "origins.cache", origin_length)?;
-        Ok(Self { handle, data_files, index_file, tag_file, origin_file, read_flags })
+        let writeback = (!is_tmpfs).then(Writeback::start).transpose()?;
+        Ok(Self { handle, data_files, index_file, tag_file, origin_file, read_flags, writeback })
     }
 
     fn is_deleted(&self) -> bool {
@@ -88,7 +93,7 @@ fn compute_offset(layout: Layout, segment_count: u32, item_size: usize) -> u64 {
 }
 
 /// Opens or creates `name`, and truncates it to at most `max_length`. Replaces anything but a private regular file.
-fn open_private_file(directory: &File, name: &str, max_length: u64) -> io::Result<File> {
+fn open_private_file(directory: &File, name: &str, max_length: u64) -> io::Result<Arc<File>> {
     // An update of the access time would make `try_read` wait for the filesystem's journal.
     let mut flags = OFlags::RDWR | OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let mode = Mode::RUSR | Mode::WUSR;
@@ -106,7 +111,7 @@ fn open_private_file(directory: &File, name: &str, max_length: u64) -> io::Resul
     if file.metadata()?.len() > max_length {
         file.set_len(max_length)?;
     }
-    Ok(file)
+    Ok(file.into())
 }
 
 impl FileStorage {
@@ -154,7 +159,7 @@ impl FileStorage {
         Ok(())
     }
 
-    fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a File, u64)> {
+    fn locate<'a>(&self, directory: Option<&'a Directory>, position: Position) -> io::Result<(&'a Arc<File>, u64)> {
         let Directory { data_files, index_file, tag_file, origin_file, .. } =
             directory.ok_or(ErrorKind::StorageFull)?;
         let index = position.segment_index;
@@ -230,7 +235,8 @@ impl CacheStorage for FileStorage {
         if self.is_released.load(Ordering::Relaxed) {
             return Err(io::Error::new(ErrorKind::ResourceBusy, "the next process has the cache directory"));
         }
-        let (file, mut offset) = self.locate(directory.as_ref(), position)?;
+        let (file, start) = self.locate(directory.as_ref(), position)?;
+        let mut offset = start;
         while !data.is_empty() {
             let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, data, offset))?;
             if length == 0 {
@@ -238,6 +244,12 @@ impl CacheStorage for FileStorage {
             }
             offset += length as u64;
             IoSlice::advance_slices(&mut data, length);
+        }
+        let writeback = directory.as_ref().and_then(|directory| directory.writeback.as_ref());
+        if let Some(writeback) = writeback.filter(|_| position.area == Area::Data) {
+            // The range extends to the segment's end, so a queue of small writes shares one request to the device.
+            let segment_end = start - position.offset as u64 + compute_offset(self.layout, 1, BLOCK_SIZE);
+            writeback.queue_range(file, start..segment_end);
         }
         Ok(())
     }

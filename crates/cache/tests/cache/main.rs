@@ -6,6 +6,7 @@ mod eviction;
 mod memory;
 mod restart;
 mod retention;
+mod writeback;
 
 use std::fs;
 use std::io::{self, IoSlice};

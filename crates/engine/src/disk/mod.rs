@@ -312,7 +312,9 @@ impl Disk {
             [Direction::Read, Direction::Write].iter().any(|kind| store.get_throttle_factor(*kind) > 1.0);
         Some(match store.health().get_stall_cause() {
             Some(error) => format!("{stall}: {error}"),
-            None if state.is_quiesced => format!("{stall}: after a reconnection, writes wait for a PUT of the disk's head"),
+            None if state.is_quiesced => {
+                format!("{stall}: after a reconnection, writes wait for a PUT of the disk's head")
+            }
             None if is_throttled => format!("{stall}, and the object store has throttled recent requests"),
             None => stall,
         })

@@ -65,6 +65,10 @@ fn describe_decoded_frame(location: Location, DecodedFrame { data, cipher }: Dec
     NewFrame { key: get_frame_key(location), parts: vec![data], cipher }
 }
 
+pub(super) fn describe_encoded_frame(location: Location, entry: &[u8]) -> NewFrame {
+    describe_stored_entry(get_encoded_key(location), pad_entry(location, entry))
+}
+
 pub(crate) fn get_frame_key(location: Location) -> FrameKey {
     let position = location.pack.position;
     FrameKey {
@@ -80,7 +84,7 @@ fn get_encoded_key(location: Location) -> FrameKey {
     FrameKey { epoch: !location.pack.position.epoch, ..get_frame_key(location) }
 }
 
-fn get_padded_length(location: Location) -> usize {
+pub(super) fn get_padded_length(location: Location) -> usize {
     (location.length as usize).next_multiple_of(BLOCK_SIZE)
 }
 

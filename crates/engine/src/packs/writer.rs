@@ -5,10 +5,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use wakedisk_cache::NewFrame;
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, SectionCipher, keys};
-use wakedisk_store::Requester;
+use wakedisk_store::{Class, Requester};
 
 use super::PackStore;
-use super::fetcher::{Frames, get_frame_key};
+use super::fetcher::{Frames, describe_encoded_frame, get_frame_key, get_padded_length};
 use super::layer::{Layer, get_block_bit, get_chunk_index};
 use crate::tenants::DiskKeys;
 
@@ -43,6 +43,8 @@ impl PackWriter<'_> {
     ) -> (PackBuilder, Vec<(u32, Fragment)>) {
         let (codec, is_cached) = (self.packs.config.pack_codec, self.is_cached);
         let local_cipher = keys.get_local_cipher().cloned();
+        // Most of a checkpoint is journals, which guests rarely read. See `journal/cache-writeback.md`.
+        let is_cached_encoded = is_cached && self.requester.class == Class::Checkpoint;
         let encode = move || {
             let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 64)).with_cipher(cipher);
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
@@ -53,7 +55,9 @@ impl PackWriter<'_> {
                 let stored = group.iter().fold(0, |mask, (block, _)| mask | get_block_bit(*block));
                 let fragment = Fragment { location: builder.append_frame(&raw), masks: Masks { stored, live: stored } };
                 fragments.push((get_chunk_index(group[0].0), fragment));
-                if is_cached {
+                if is_cached_encoded && get_padded_length(fragment.location) < raw.len() {
+                    frames.push(describe_encoded_frame(fragment.location, builder.get_entry(fragment.location)));
+                } else if is_cached {
                     // A copy, so that a hung cache write cannot retain memory that guest writes wait for.
                     let (key, parts) = (get_frame_key(fragment.location), vec![Bytes::copy_from_slice(&raw)]);
                     frames.push(NewFrame { key, parts, cipher: local_cipher.clone() });

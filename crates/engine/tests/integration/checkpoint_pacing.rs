@@ -7,7 +7,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_engine::EngineConfig;
 use wakedisk_test_support::{LogServerOptions, LogServers, Method};
 
-use crate::fixture::{Cluster, Host, generate_block, sleep_seconds};
+use crate::fixture::{Cluster, Host, Image, generate_block, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn many_busy_disks_stay_within_the_put_budget() {
@@ -134,4 +134,23 @@ async fn log_stays_within_the_limit_of_its_servers() {
     }
     assert_eq!(host.get_metric("log_server_size_target_bytes"), f64::from(1 << 20));
     assert_eq!(host.get_metric("log_server_fallback_records"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_the_frames_of_a_background_checkpoint_as_they_are_stored() {
+    let cluster = Cluster::with_cache(64 << 20);
+    let host = cluster.start_host().await;
+    let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+    for start in (0..256).step_by(16) {
+        image.write_blocks(&disk, start..start + 16).await;
+        disk.flush().await.unwrap();
+    }
+    sleep_seconds(60).await;
+    assert_eq!(disk.get_status().dirty_bytes, 0);
+    // The blocks have 1 MiB, and compress to half of that.
+    let cache_bytes = host.get_metric("cache_bytes");
+    assert!((f64::from(512 << 10)..f64::from(768 << 10)).contains(&cache_bytes), "cache_bytes={cache_bytes}");
+    let requests = host.record_requests();
+    image.assert_equal(&disk).await;
+    assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Get && key.starts_with("packs/")));
 }
