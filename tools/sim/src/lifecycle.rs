@@ -309,18 +309,18 @@ pub async fn check_disks(engine: &Engine) -> anyhow::Result<FsckReport> {
     check_disks_except(engine, |_| false).await
 }
 
-/// Fails for each problem that `is_expected` refuses.
+/// Runs the default check, which follows the indexes, and then the most thorough one. Fails for each problem that
+/// `is_expected` refuses.
 pub async fn check_disks_except(engine: &Engine, is_expected: impl Fn(&str) -> bool) -> anyhow::Result<FsckReport> {
-    let report = Mutex::default();
-    engine
-        .check_disks(
-            &FsckOptions { is_data_verified: true, are_all_names_listed: true, ..FsckOptions::default() },
-            &report,
-        )
-        .await?;
-    let report = report.into_inner();
-    ensure!(report.problems.iter().all(|problem| is_expected(problem)), "fsck failed: {:?}", report.problems);
-    Ok(report)
+    let run_check = async |options: FsckOptions| {
+        let report = Mutex::default();
+        engine.check_disks(&options, &report).await?;
+        let report: FsckReport = report.into_inner();
+        ensure!(report.problems.iter().all(|problem| is_expected(problem)), "fsck failed: {:?}", report.problems);
+        Ok(report)
+    };
+    run_check(FsckOptions::default()).await?;
+    run_check(FsckOptions { is_data_verified: true, are_all_names_listed: true, ..FsckOptions::default() }).await
 }
 
 #[cfg(test)]
