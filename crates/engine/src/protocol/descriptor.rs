@@ -74,10 +74,15 @@ pub(crate) fn publish_lane_groups(current: LogDescriptor, lane_groups: Vec<LaneG
     LogDescriptor { lane_groups, ..current }
 }
 
-/// Part of a heartbeat. Rules `CountOnlyPublishedIncarnations` and `DropOnlyCheckpointedGroups`.
-pub(crate) fn publish_server_groups(current: LogDescriptor, server_groups: Vec<ServerGroup>) -> LogDescriptor {
+/// Part of a heartbeat. Rules `CountOnlyPublishedIncarnations` and `DropOnlyCheckpointedGroups`. The group
+/// `abandoned_number` is never published, so it counts as dropped.
+pub(crate) fn publish_server_groups(
+    current: LogDescriptor,
+    server_groups: Vec<ServerGroup>,
+    abandoned_number: Option<u32>,
+) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log changes its server groups");
-    let next_numbers = server_groups.iter().map(|group| group.number + 1);
+    let next_numbers = server_groups.iter().map(|group| group.number).chain(abandoned_number).map(|number| number + 1);
     let next_server_group_number = next_numbers.fold(current.next_server_group_number, u32::max);
     LogDescriptor { server_groups, next_server_group_number, ..current }
 }

@@ -24,7 +24,9 @@ impl LogDestination for ServerLog {
     }
 
     fn prepare_heartbeat(&self, descriptor: LogDescriptor, oldest_needed: Sequence) -> LogDescriptor {
-        protocol::descriptor::publish_server_groups(descriptor, self.state.lock().prepare_heartbeat(oldest_needed))
+        let mut state = self.state.lock();
+        let groups = state.prepare_heartbeat(oldest_needed);
+        protocol::descriptor::publish_server_groups(descriptor, groups, state.abandoned_number)
     }
 
     fn record_heartbeat(&self, log: &Log, previous: &LogDescriptor, descriptor: &LogDescriptor) {

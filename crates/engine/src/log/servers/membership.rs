@@ -80,6 +80,7 @@ impl ServerLog {
             tracing::info!(log = %log.id, group = group_number, ?urls, "opening a group of log servers");
             log.needs_heartbeat.notify_one();
         } else {
+            self.state.lock().abandoned_number = Some(group_number);
             let streams = server_indices.iter().map(|&server_index| UnusedStream { server_index, group_number });
             self.unused_streams.lock().extend(streams);
         }

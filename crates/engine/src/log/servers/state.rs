@@ -97,6 +97,8 @@ pub(super) struct ServerState {
     groups: Vec<Group>,
     proposed_number: Option<u32>,
     active_number: Option<u32>,
+    /// The latest group that has failed to open. A heartbeat lets sweeps delete those of its streams that the host misses.
+    pub abandoned_number: Option<u32>,
     /// Those that the heartbeat in flight no longer lists.
     dropped_groups: Vec<Group>,
     requests: Vec<PendingRequest>,

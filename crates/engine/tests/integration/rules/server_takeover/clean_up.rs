@@ -65,6 +65,25 @@ async fn sweep_of_an_active_log_deletes_only_its_dropped_groups() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sweep_deletes_the_stream_of_a_group_that_failed_to_open_although_no_later_group_is_published() {
+    let scenario = start_scenario().await;
+    let connection = &scenario.holder.server_connections.0[2];
+    // Another server refuses the test batch of each new stream, and confirms the stream's deletion.
+    let fault = LogFault::Misroute(scenario.get_server(0).clone());
+    connection.set_interceptor(move |request| {
+        matches!(request, Request::Append { .. } | Request::Delete { .. }).then(|| fault.clone())
+    });
+    scenario.get_server(2).restart();
+    sleep_seconds(20).await;
+    connection.set_interceptor(|_| Some(LogFault::LoseRequest));
+    let listed = scenario.get_descriptor().server_groups[0].number;
+    assert!(list_group_numbers(&scenario)[2].iter().any(|number| *number > listed));
+    let _sweeper = start_sweeping_host(&scenario.cluster, 0).await;
+    sleep_seconds(40).await;
+    assert_eq!(list_group_numbers(&scenario), [vec![listed], vec![listed], vec![]]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention() {
     for is_retention_over in [false, true] {
         let mut scenario = start_scenario().await;
