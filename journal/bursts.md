@@ -36,7 +36,7 @@ The last two rows are the price: refusals that do not depend on the rate hold th
 At full size, the refused PUTs fell from 79% to 33% during the wakes, and to 11% after their first 2 s; from 54% to 12% during the recovery; and from 75% to 16% during the sleeps.
 The sleeps took 20.4 s instead of 17.5. Other changes lie between those two runs.
 
-**The window has no priorities.** Under a lasting overload of sandboxes, [takeovers did not finish](time-budget.md#all-rows-at-once) until the limits were lifted. There is no such run without the window, so it may have made that worse:
+**The window had no priorities** until [later](recovery-priority.md). Under a lasting overload of sandboxes, [takeovers did not finish](time-budget.md#all-rows-at-once) until the limits were lifted. There is no such run without the window, so it may have made that worse:
 a refused pack's retry queues behind the backlog, and counts as failing after 8 s. Takeovers should go ahead of new sandboxes, and a retry ahead of first attempts.
 
 ## A slow log server in a group of two

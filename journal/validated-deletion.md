@@ -87,10 +87,24 @@ that releases something is cheap to decide again, and still starts a new collect
 The commit or cancellation of a reservation had escaped the rule. If a restore undid the link after GC had read it, the commit gave one disk two
 heads. These steps read their own inputs, so they are repeated whole after a gap.
 
+## A slow store (K422)
+
+At 3 s for every request, a heartbeat had expired as a validation before it was answered, so the log grew without bound. From 4 s on, no heartbeat
+succeeded at all, since its timeout does not grow with its attempts.
+
+| Option | Result |
+|---|---|
+| Count the 2.5 s from the response | A paused host, or one late response, would pass for fresh after any time |
+| Allow each read the latency of recent requests | Concurrent requests can all be held by one outage |
+| **For truncation only, exclude the shortest latency of the last eight heartbeats, beyond 1.25 s** | Chosen. They are sequential, so no single outage delays them all |
+
+Nothing changes on a store that answers within 1.25 s. On a slower one, a restore must outlast that latency and 1.25 s more; the DELETE itself is in
+transit for about as long. A heartbeat gets the longest timeout, 16 s, after four responses in a row that took over 2 s.
+
 ## Limits
 
 - A request that is in transit during the whole restore, as in a proxy's queue, still runs.
 - A single head that an operator puts back leaves no gap. It stops a pending DELETE only until its `swap_count` passes the collected one.
-- If every GET takes over 2.5 s, only logs are truncated, and only while heartbeats are faster. The host reports that.
+- If every GET takes over 2.5 s, only logs are truncated. The host reports that.
 - An unreadable head keeps its own garbage. 0.4.0 deleted it, which was one of the ways to lose data.
 - A disk that is awake during the restore can still be damaged by its holder's next swap or heartbeat.

@@ -14,7 +14,9 @@ const MIN_SIZE: f64 = 8.0;
 const MIN_THROTTLED_FRACTION: f64 = 0.15;
 /// A 503 subtracts 1, and any other response adds this plus `1 / size`. The size is thus stable while 5 to 15% of the
 /// requests are refused, and a host with a smaller window tolerates more, so hosts converge on equal windows.
-const INCREASE_PER_RESPONSE: f64 = 0.05;
+pub(crate) const CONTROL_INCREASE: f64 = 0.05;
+/// Stable at 17 to 25%. That shrinks the control windows of all hosts, which leaves their share to those that recover.
+pub(crate) const RECOVERY_INCREASE: f64 = 0.2;
 /// The window ends this long after the last 503.
 const RETENTION: Duration = Duration::from_secs(2);
 
@@ -34,8 +36,9 @@ impl RequestWindow {
         self.get_current_size().map_or(usize::MAX, |(size, _)| size.saturating_as())
     }
 
-    pub fn record_success(&mut self) {
-        self.size = self.get_current_size().map(|(size, time)| (size + INCREASE_PER_RESPONSE + size.recip(), time));
+    /// `increase` is [`CONTROL_INCREASE`] or [`RECOVERY_INCREASE`].
+    pub fn record_success(&mut self, increase: f64) {
+        self.size = self.get_current_size().map(|(size, time)| (size + increase + size.recip(), time));
     }
 
     /// `running_count` requests of the class are in flight, and `throttled_fraction` of the recent responses were 503.

@@ -10,21 +10,25 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::SaturatingDuration;
-use crate::request_window::RequestWindow;
+use crate::request_window::{CONTROL_INCREASE, RECOVERY_INCREASE, RequestWindow};
 use crate::throttle::Throttle;
 
 /// A write of GC waits for the end of a run of 503s for at most this many further throttle delays.
 const MAX_GC_DELAY_COUNT: usize = 20;
-/// From this `RLIMIT_NOFILE` on, every class has its full concurrency limit. Their sum is a third of it.
+/// From this `RLIMIT_NOFILE` on, every class has its full concurrency limit. Their sum is under half of it.
 const FULL_DESCRIPTOR_LIMIT: usize = 16384;
 const MIN_CONCURRENCY_LIMIT: usize = 16;
+/// That of [`Class::Control`] while requests of [`Class::Recovery`] wait for their window.
+const PREEMPTED_CONCURRENCY_LIMIT: usize = 1;
 
 /// What a request is for. Each class has its own concurrency limit, so no class queues behind another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
     Heartbeat,
     Commit,
-    /// Wake, sleep, takeover and other operations that a user waits for.
+    /// Takeovers, forced wakes, resumptions and re-attachments. While the store throttles, they go ahead of `Control`.
+    Recovery,
+    /// Forks, wakes, sleeps, purges and the other operations that a user waits for.
     Control,
     DemandRead,
     /// Bulk writes on their way to packs.
@@ -37,9 +41,10 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Heartbeat,
         Self::Commit,
+        Self::Recovery,
         Self::Control,
         Self::DemandRead,
         Self::Stream,
@@ -50,8 +55,13 @@ impl Class {
     ];
 
     pub fn as_str(self) -> &'static str {
-        ["heartbeat", "commit", "control", "demand_read", "stream", "checkpoint", "prefetch", "gc", "scan"]
+        ["heartbeat", "commit", "recovery", "control", "demand_read", "stream", "checkpoint", "prefetch", "gc", "scan"]
             [self as usize]
+    }
+
+    /// Whether the request is a step of an operation that a user waits for.
+    pub fn is_operation(self) -> bool {
+        matches!(self, Self::Recovery | Self::Control)
     }
 
     /// Each request needs a connection, so the limits shrink with `descriptor_limit`, and leave most of it to guests.
@@ -61,7 +71,7 @@ impl Class {
             Self::Commit | Self::Checkpoint | Self::Gc => 256,
             Self::DemandRead | Self::Scan => 1024,
             // A takeover reads all slots of a full log in one round trip.
-            Self::Control => 2048,
+            Self::Recovery | Self::Control => 2048,
             Self::Prefetch => 192,
         };
         match self {
@@ -81,7 +91,7 @@ impl Class {
     /// The delay before each request, per unit of throttle factor above one.
     fn get_throttle_delay(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Heartbeat | Self::Commit | Self::Control | Self::DemandRead => 0,
+            Self::Heartbeat | Self::Commit | Self::Recovery | Self::Control | Self::DemandRead => 0,
             Self::Stream | Self::Checkpoint | Self::Prefetch | Self::Gc | Self::Scan => 50,
         })
     }
@@ -96,7 +106,7 @@ pub struct Requester {
 }
 
 impl Requester {
-    /// For the few writes of [`Class::Control`] that are on a deadline: a takeover's claim, or what a log's truncation
+    /// For the few writes of operations that are on a deadline: a takeover's claim, or what a log's truncation
     /// needs. They do not queue behind a burst while the store throttles.
     pub const LOG_METADATA: Self = Self { class: Class::Control, owner: u128::MAX };
 }
@@ -109,9 +119,11 @@ impl From<Class> for Requester {
 
 struct RequestQueue {
     concurrency_limit: usize,
-    /// Limits only the queues in `Scheduler::control_windows`.
+    /// Limits only the queues in [`Windows`].
     window: RequestWindow,
     running_count: usize,
+    /// Are admitted before `waiters`.
+    retries: VecDeque<oneshot::Sender<Admission>>,
     owners: VecDeque<u128>,
     waiters: FxHashMap<u128, VecDeque<oneshot::Sender<Admission>>>,
 }
@@ -120,8 +132,26 @@ type SharedQueue = Arc<Mutex<RequestQueue>>;
 
 impl RequestQueue {
     fn create_shared(concurrency_limit: usize) -> SharedQueue {
-        let (window, running_count, owners, waiters) = Default::default();
-        Arc::new(Mutex::new(Self { concurrency_limit, window, running_count, owners, waiters }))
+        let (window, running_count, retries, owners, waiters) = Default::default();
+        Arc::new(Mutex::new(Self { concurrency_limit, window, running_count, retries, owners, waiters }))
+    }
+
+    fn has_waiters(&self) -> bool {
+        !self.retries.is_empty() || !self.owners.is_empty()
+    }
+
+    fn pop_waiter(&mut self) -> Option<oneshot::Sender<Admission>> {
+        self.retries.pop_front().or_else(|| {
+            let owner = self.owners.pop_front()?;
+            let waiters = self.waiters.get_mut(&owner).expect("a queued owner has waiters");
+            let waiter = waiters.pop_front();
+            if waiters.is_empty() {
+                self.waiters.remove(&owner);
+            } else {
+                self.owners.push_back(owner);
+            }
+            waiter
+        })
     }
 
     fn has_room(&self) -> bool {
@@ -131,15 +161,8 @@ impl RequestQueue {
     /// `shared_queue` contains `self`.
     fn admit_waiters(&mut self, shared_queue: &SharedQueue) {
         while self.has_room()
-            && let Some(owner) = self.owners.pop_front()
+            && let Some(waiter) = self.pop_waiter()
         {
-            let waiters = self.waiters.get_mut(&owner).expect("a queued owner has waiters");
-            let waiter = waiters.pop_front().expect("a queued owner has waiters");
-            if waiters.is_empty() {
-                self.waiters.remove(&owner);
-            } else {
-                self.owners.push_back(owner);
-            }
             match waiter.send(Admission(Some(shared_queue.clone()))) {
                 Ok(()) => self.running_count += 1,
                 Err(mut undelivered) => undelivered.0 = None,
@@ -149,7 +172,7 @@ impl RequestQueue {
 }
 
 /// Counts as running in its queue until it is dropped. `None` if it never reached its waiter.
-struct Admission(Option<SharedQueue>);
+pub(crate) struct Admission(Option<SharedQueue>);
 
 impl Drop for Admission {
     fn drop(&mut self) {
@@ -160,7 +183,8 @@ impl Drop for Admission {
     }
 }
 
-async fn wait_for_admission(shared_queue: &SharedQueue, owner: u128) -> Admission {
+/// A request that `is_retry` goes ahead of all owners' other requests.
+async fn wait_for_admission(shared_queue: &SharedQueue, owner: u128, is_retry: bool) -> Admission {
     let receiver = {
         let mut queue = shared_queue.lock();
         // The window may have ended since the last admission.
@@ -169,10 +193,15 @@ async fn wait_for_admission(shared_queue: &SharedQueue, owner: u128) -> Admissio
             queue.running_count += 1;
             return Admission(Some(shared_queue.clone()));
         }
-        let ((sender, receiver), waiters) = (oneshot::channel(), queue.waiters.entry(owner).or_default());
-        waiters.push_back(sender);
-        if waiters.len() == 1 {
-            queue.owners.push_back(owner);
+        let (sender, receiver) = oneshot::channel();
+        if is_retry {
+            queue.retries.push_back(sender);
+        } else {
+            let waiters = queue.waiters.entry(owner).or_default();
+            waiters.push_back(sender);
+            if waiters.len() == 1 {
+                queue.owners.push_back(owner);
+            }
         }
         receiver
     };
@@ -193,12 +222,40 @@ pub enum Direction {
     Write,
 }
 
+/// The queues that operations pass first, for one direction. They limit nothing unless the store throttles.
+struct Windows {
+    recovery: SharedQueue,
+    control: SharedQueue,
+}
+
+impl Windows {
+    fn new() -> Self {
+        Self { recovery: RequestQueue::create_shared(usize::MAX), control: RequestQueue::create_shared(usize::MAX) }
+    }
+
+    fn record_response(&self, is_throttled: bool, throttled_fraction: f64) {
+        let update_queue = |shared_queue: &SharedQueue, increase, concurrency_limit| {
+            let queue = &mut *shared_queue.lock();
+            match is_throttled {
+                true => queue.window.record_refusal(queue.running_count, throttled_fraction),
+                false => queue.window.record_success(increase),
+            }
+            queue.concurrency_limit = concurrency_limit;
+            queue.admit_waiters(shared_queue);
+            queue.has_waiters()
+        };
+        let is_recovery_waiting = update_queue(&self.recovery, RECOVERY_INCREASE, usize::MAX);
+        let control_limit = if is_recovery_waiting { PREEMPTED_CONCURRENCY_LIMIT } else { usize::MAX };
+        update_queue(&self.control, CONTROL_INCREASE, control_limit);
+    }
+}
+
 pub(crate) struct Scheduler {
     queues: [SharedQueue; Class::ALL.len()],
     /// The host's own heartbeats do not queue behind the reads of other hosts' descriptors.
     heartbeat_writes: SharedQueue,
-    /// By direction. [`Class::Control`] passes these before its queue, except for [`Requester::LOG_METADATA`].
-    control_windows: [SharedQueue; 2],
+    /// By direction.
+    windows: [Windows; 2],
     throttles: [Mutex<Throttle>; 2],
     write_throttled_at: Mutex<Instant>,
 }
@@ -209,7 +266,7 @@ impl Scheduler {
         Self {
             queues: Class::ALL.map(create_queue),
             heartbeat_writes: create_queue(Class::Heartbeat),
-            control_windows: [Class::Control; 2].map(create_queue),
+            windows: std::array::from_fn(|_| Windows::new()),
             throttles: std::array::from_fn(|_| Mutex::new(Throttle::new())),
             write_throttled_at: Instant::now().into(),
         }
@@ -229,29 +286,46 @@ impl Scheduler {
             throttle.record_response(is_throttled);
             throttle.get_throttled_fraction()
         };
-        let shared_queue = &self.control_windows[direction as usize];
-        let queue = &mut *shared_queue.lock();
-        match is_throttled {
-            true => queue.window.record_refusal(queue.running_count, throttled_fraction),
-            false => queue.window.record_success(),
-        }
-        queue.admit_waiters(shared_queue);
+        self.windows[direction as usize].record_response(is_throttled, throttled_fraction);
         if is_throttled && direction == Direction::Write {
             *self.write_throttled_at.lock() = Instant::now();
         }
     }
 
-    pub async fn acquire_permit(&self, requester: Requester, direction: Direction) -> Permit {
-        let Requester { class, owner } = requester;
-        let window_admission = match class == Class::Control && requester != Requester::LOG_METADATA {
-            true => Some(wait_for_admission(&self.control_windows[direction as usize], owner).await),
-            false => None,
+    pub fn is_recovery_waiting(&self) -> bool {
+        self.windows.iter().any(|windows| windows.recovery.lock().has_waiters())
+    }
+
+    /// Returns `None` if no window applies to `requester`. The caller must hold no upload permit: requests in the window
+    /// wait for those, and recovery would wait for the uploads that it has preempted.
+    pub async fn enter_window(&self, requester: Requester, direction: Direction, is_retry: bool) -> Option<Admission> {
+        let windows = &self.windows[direction as usize];
+        let shared_queue = match requester.class {
+            _ if requester == Requester::LOG_METADATA => return None,
+            Class::Recovery => &windows.recovery,
+            Class::Control => &windows.control,
+            _ => return None,
         };
+        Some(wait_for_admission(shared_queue, requester.owner, is_retry).await)
+    }
+
+    pub async fn acquire_permit(&self, requester: Requester, direction: Direction) -> Permit {
+        let window_admission = self.enter_window(requester, direction, false).await;
+        self.acquire_permit_in_window(requester, direction, window_admission).await
+    }
+
+    /// `window_admission` is the result of [`Self::enter_window`].
+    pub async fn acquire_permit_in_window(
+        &self,
+        Requester { class, owner }: Requester,
+        direction: Direction,
+        window_admission: Option<Admission>,
+    ) -> Permit {
         let shared_queue = match (class, direction) {
             (Class::Heartbeat, Direction::Write) => &self.heartbeat_writes,
             _ => &self.queues[class as usize],
         };
-        let admission = wait_for_admission(shared_queue, owner).await;
+        let admission = wait_for_admission(shared_queue, owner, false).await;
         let permit = Permit { _admission: admission, _window_admission: window_admission, class };
         // Holding the permit during the delay lowers the class's request rate, not only its latency.
         let factor = self.get_throttle_factor(direction);
@@ -341,6 +415,27 @@ mod tests {
         scheduler.record_response(Direction::Write, false);
         assert!(waiter.now_or_never().is_some());
         assert_eq!(count_permits(Class::Control.into(), Direction::Write), limit - running.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waiting_recovery_leaves_one_control_request_in_flight_and_retries_go_first() {
+        let scheduler = Scheduler::new(usize::MAX);
+        (0..100).for_each(|index| scheduler.record_response(Direction::Write, index % 2 == 1));
+        let count_control_permits = || acquire_all(&scheduler, Class::Control.into(), Direction::Write).len();
+        assert_eq!(count_control_permits(), 8);
+        let mut running = acquire_all(&scheduler, Class::Recovery.into(), Direction::Write);
+        let [mut first_attempt, mut retry] = [false, true]
+            .map(|is_retry| Box::pin(scheduler.enter_window(Class::Recovery.into(), Direction::Write, is_retry)));
+        assert!((&mut first_attempt).now_or_never().is_none() && (&mut retry).now_or_never().is_none());
+        scheduler.record_response(Direction::Write, true);
+        assert_eq!((scheduler.is_recovery_waiting(), count_control_permits()), (true, 1));
+
+        running.pop();
+        let _admission = retry.now_or_never().unwrap();
+        assert!((&mut first_attempt).now_or_never().is_none());
+        running.clear();
+        scheduler.record_response(Direction::Write, true);
+        assert_eq!((scheduler.is_recovery_waiting(), count_control_permits()), (false, 8));
     }
 
     #[tokio::test(start_paused = true)]

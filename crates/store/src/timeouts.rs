@@ -10,10 +10,12 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const MAX_MULTIPLIER: u32 = 4;
 const LARGE_PUT_BYTES: u64 = 1 << 20;
-/// A large PUT is slow if it takes this fraction of its shortest timeout.
-const SLOW_PUT_FRACTION: f64 = 0.5;
+/// A request is slow if it takes this fraction of its shortest timeout.
+const SLOW_FRACTION: f64 = 0.5;
 /// After so many slow PUTs in a row, the link is slow. Fewer can be stragglers of the store.
 const SLOW_PUT_COUNT: u32 = 2;
+/// After so many slow responses to small requests in a row, the store is slow.
+const SLOW_RESPONSE_COUNT: u32 = 4;
 
 fn get_shortest_timeout(byte_count: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
@@ -23,15 +25,32 @@ fn get_shortest_timeout(byte_count: u64) -> Duration {
 pub(crate) struct Timeouts {
     /// How many of the latest successful large PUTs in a row were slow.
     slow_put_count: u32,
+    /// The same for the definite responses to smaller requests.
+    slow_response_count: u32,
 }
 
 impl Timeouts {
     /// Notes a successful PUT.
     pub fn record_put(&mut self, byte_count: u64, latency: Duration) {
         if byte_count >= LARGE_PUT_BYTES {
-            let is_slow = latency.div_duration_f64(get_shortest_timeout(byte_count)) >= SLOW_PUT_FRACTION;
+            let is_slow = latency.div_duration_f64(get_shortest_timeout(byte_count)) >= SLOW_FRACTION;
             self.slow_put_count = if is_slow { self.slow_put_count.saturating_add(1) } else { 0 };
         }
+    }
+
+    /// Notes a definite response.
+    pub fn record_response(&mut self, byte_count: u64, latency: Duration) {
+        if byte_count < LARGE_PUT_BYTES {
+            let is_slow = latency.div_duration_f64(BASE_TIMEOUT) >= SLOW_FRACTION;
+            self.slow_response_count = if is_slow { self.slow_response_count.saturating_add(1) } else { 0 };
+        }
+    }
+
+    /// Does not grow with the attempts: after an outage, a heartbeat must get through before the peers that saw the store
+    /// return declare this host dead. On a slow store it is the longest timeout, or no heartbeat would truncate the log.
+    pub fn choose_heartbeat_timeout(&self, byte_count: u64) -> Duration {
+        let multiplier = if self.slow_response_count >= SLOW_RESPONSE_COUNT { MAX_MULTIPLIER } else { 1 };
+        get_shortest_timeout(byte_count) * multiplier
     }
 
     /// On a slow link, a large PUT starts with the longest timeout: its shorter attempts would only fill the link.

@@ -34,7 +34,7 @@ impl Priority {
     pub fn for_class(class: Class) -> Self {
         match class {
             Class::Heartbeat | Class::Commit => Self::SmallCommit,
-            Class::Control | Class::DemandRead => Self::LargeCommit,
+            Class::Recovery | Class::Control | Class::DemandRead => Self::LargeCommit,
             Class::Stream | Class::Checkpoint => Self::Pack,
             Class::Prefetch | Class::Gc | Class::Scan => Self::Background,
         }

@@ -15,13 +15,11 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use wakedisk_store::{Environment, Requester, Store, StoreError};
 
-use super::Precondition;
+use super::precondition::{Precondition, VALIDATION_TTL};
 use crate::error::EngineError;
 use crate::pacing::deletion::DeletionPacer;
 use crate::pacing::gc_rate::GcPriority;
 
-/// Rule `ExpireValidation`. Stopping, restoring and starting a store takes longer.
-const VALIDATION_TTL: Duration = Duration::from_millis(2500);
 /// A batch fails after this many validations in a row have expired although the store answered.
 const MAX_EXPIRED_VALIDATION_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -163,9 +161,8 @@ impl Deleter {
         read_timeout: Duration,
     ) -> Result<Duration, DeleteError> {
         let now = self.environment.get_boot_time();
-        let min_time = if is_retry { now } else { now.saturating_sub(VALIDATION_TTL / 2) };
         let evaluations = preconditions.iter().map(|precondition| async move {
-            let time = precondition.evaluate(&self.store, now, min_time).await;
+            let time = precondition.evaluate(&self.store, now, is_retry).await;
             time.ok_or_else(|| DeleteError::PreconditionFailed { key: precondition.key.clone() })
         });
         let times =

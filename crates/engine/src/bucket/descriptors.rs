@@ -141,10 +141,12 @@ impl DescriptorStore {
             let log_id = descriptor.zone.as_ref().map_or(random_id, |zone| random_id.with_zone(zone));
             let key = keys::format_descriptor_key(log_id);
             let body = vec![encode_object(&key, &descriptor)];
-            if let WriteOutcome::Written(etag) = self.store.create(Class::Control.into(), &key, body).await {
+            if let WriteOutcome::Written(etag) = self.store.create(Class::Recovery.into(), &key, body).await {
                 self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
-                self.store.put_immutable(Class::Control.into(), &marker_key, encode_object(&marker_key, &Marker)).await;
+                self.store
+                    .put_immutable(Class::Recovery.into(), &marker_key, encode_object(&marker_key, &Marker))
+                    .await;
                 return self.observe_descriptor(log_id, descriptor, etag);
             }
         }
@@ -181,7 +183,7 @@ impl DescriptorStore {
         let has_new_state = current.descriptor.state != descriptor.state;
         let copy_count =
             if has_new_state { self.hedges.choose_write_copy_count(class, &key, body.len() as u64) } else { 1 };
-        let requester = if class == Class::Control { Requester::LOG_METADATA } else { class.into() };
+        let requester = if class.is_operation() { Requester::LOG_METADATA } else { class.into() };
         match self.store.swap_hedged(requester, &key, &current.etag, body, copy_count).await.0 {
             WriteOutcome::Written(etag) => {
                 if has_new_state && descriptor.state == LogState::Sealing {

@@ -384,7 +384,9 @@ impl HeadStore {
         };
         let swap = self.store.swap_hedged(requester, &object_key, &current.etag, body.clone(), copy_count);
         let (outcome, is_resent) = match head.holder.as_ref().filter(|_| head.holder != current.head.holder) {
-            Some(holder) => self.index_writer.run_holder_swap(holder, &current.key, swap).boxed().await,
+            Some(holder) => {
+                self.index_writer.run_holder_swap(requester.class, holder, &current.key, swap).boxed().await
+            }
             None => swap.await,
         };
         let mut write = interpret_outcome(current.key.clone(), head.clone(), &body, outcome)?;

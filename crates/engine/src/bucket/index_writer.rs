@@ -103,16 +103,17 @@ impl IndexWriter {
     /// that its swap need not wait.
     pub fn prepare_holder_entry(
         self: &Arc<Self>,
+        class: Class,
         holder: &Holder,
         name: &DiskName,
         is_hedged: bool,
     ) -> HolderEntryGuard {
-        self.prepare_entry(holder, name, is_hedged, || self.environment.generate_random())
+        self.prepare_entry(class, holder, name, is_hedged, || self.environment.generate_random())
     }
 
     /// Like [`Self::prepare_holder_entry`] for the `holder` of another process, which can derive the entry's key.
     pub fn prepare_handover_entry(self: &Arc<Self>, holder: &Holder, name: &DiskName) -> HolderEntryGuard {
-        self.prepare_entry(holder, name, false, || HANDOVER_NONCE)
+        self.prepare_entry(Class::Control, holder, name, false, || HANDOVER_NONCE)
     }
 
     /// Makes this process remove the entry of a hand-over after use. It writes that too, since release 0.4.0 does not.
@@ -123,6 +124,7 @@ impl IndexWriter {
 
     fn prepare_entry(
         self: &Arc<Self>,
+        class: Class,
         holder: &Holder,
         name: &DiskName,
         is_hedged: bool,
@@ -131,7 +133,7 @@ impl IndexWriter {
         let mut entries = self.holder_entries.lock();
         let cached = entries.entry((name.clone(), holder.log_id)).or_insert_with(|| {
             let entry = build_entry(holder, name, get_nonce());
-            let write = self.start_write(Class::Control.into(), entry.format_key(), is_hedged);
+            let write = self.start_write(class.into(), entry.format_key(), is_hedged);
             let (token, disk_keys) = Default::default();
             CachedEntry { entry, write, token, disk_keys, undecided_swap_count: 0, used_at: Instant::now() }
         });
@@ -161,11 +163,12 @@ impl IndexWriter {
     /// `IndexEachLog` and `KeepEntryDuringSwap`.
     pub async fn run_holder_swap<T>(
         self: &Arc<Self>,
+        class: Class,
         holder: &Holder,
         key: &DiskKey,
         swap: impl Future<Output = T>,
     ) -> T {
-        let guard = self.prepare_holder_entry(holder, &key.name, true);
+        let guard = self.prepare_holder_entry(class, holder, &key.name, true);
         guard.wait_until_written().await;
         self.update_entry(holder, key, |cached| cached.undecided_swap_count += 1);
         let output = swap.await;

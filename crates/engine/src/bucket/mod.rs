@@ -51,7 +51,7 @@ pub(crate) use self::log_servers::{LogServers, create_stream_id};
 pub use self::log_stores::LogStoreConnector;
 pub(crate) use self::log_stores::{LogStore, LogStores};
 pub(crate) use self::pins::{PinCursor, PinStore};
-pub(crate) use self::precondition::Precondition;
+pub(crate) use self::precondition::{Precondition, SwapHistory};
 pub(crate) use self::slots::{IndexedCommit, SlotStore, estimate_decoding_size};
 pub(crate) use self::snapshot_pages::SnapshotQuery;
 pub(crate) use self::undeletion::ClaimOutcome;

@@ -14,18 +14,45 @@ use crate::protocol::head::{get_responsible_holder, is_held_by};
 /// Takes an object's key and content.
 type Predicate = dyn Fn(&str, &Object) -> bool + Send + Sync;
 
+/// Rule `ExpireValidation`. Stopping, restoring and starting a store takes longer.
+pub(super) const VALIDATION_TTL: Duration = Duration::from_millis(2500);
+/// A store counts as slow once this many swaps in a row were.
+const SWAP_SAMPLE_COUNT: usize = 8;
+
+/// This host's successful swaps of one object, which it sends one at a time. Times are on the boot clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SwapHistory {
+    /// When the latest was first sent.
+    pub sent_at: Duration,
+    /// Newest first.
+    latencies: [Duration; SWAP_SAMPLE_COUNT],
+}
+
+impl SwapHistory {
+    pub fn record_swap(&mut self, sent_at: Duration, answered_at: Duration) {
+        self.latencies.rotate_right(1);
+        (self.sent_at, self.latencies[0]) = (sent_at, answered_at.saturating_sub(sent_at));
+    }
+
+    /// Returns the time from which the age of the latest swap counts. On a slow store that excludes the usual latency beyond
+    /// half of [`VALIDATION_TTL`], or each swap would have expired by its response.
+    fn get_validation_time(&self) -> Duration {
+        self.sent_at + self.latencies.into_iter().min().unwrap_or_default().saturating_sub(VALIDATION_TTL / 2)
+    }
+}
+
 /// Requires that the object at `key` exists and satisfies `predicate`.
 #[derive(Clone)]
 pub(crate) struct Precondition {
     pub(super) key: String,
     predicate: Arc<Predicate>,
-    /// The boot time at which this host first sent its latest successful swap of `key`, if each satisfies `predicate`.
-    swap_times: Option<watch::Receiver<Duration>>,
+    /// This host's swaps of `key`, if each satisfies `predicate`.
+    swaps: Option<watch::Receiver<SwapHistory>>,
 }
 
 impl Precondition {
     fn new(key: String, predicate: impl Fn(&str, &Object) -> bool + Send + Sync + 'static) -> Self {
-        Self { key, predicate: Arc::new(predicate), swap_times: None }
+        Self { key, predicate: Arc::new(predicate), swaps: None }
     }
 
     fn require_head(key: &DiskKey, predicate: impl Fn(&Head) -> bool + Send + Sync + 'static) -> Self {
@@ -74,25 +101,30 @@ impl Precondition {
     }
 
     /// Requires the version `swap_count` of this host's descriptor, or a later heartbeat.
-    pub fn require_active_log(log_id: LogId, swap_count: u64, heartbeat_times: watch::Receiver<Duration>) -> Self {
+    pub fn require_active_log(log_id: LogId, swap_count: u64, heartbeats: watch::Receiver<SwapHistory>) -> Self {
         let is_current =
             move |current: &LogDescriptor| current.state == LogState::Active && current.swap_count >= swap_count;
         let precondition = Self::require_descriptor(log_id, is_current);
-        Self { swap_times: Some(heartbeat_times), ..precondition }
+        Self { swaps: Some(heartbeats), ..precondition }
     }
 
     pub fn require_recovered_log(log_id: LogId) -> Self {
         Self::require_descriptor(log_id, |descriptor| matches!(descriptor.state, LogState::Recovered(_)))
     }
 
-    /// Returns a boot time, at least `min_time`, after which this held in `store`, or `None` if it does not hold.
-    pub(super) async fn evaluate(&self, store: &Store, now: Duration, min_time: Duration) -> Option<Duration> {
-        let wait_for_swap = async { Some(*self.swap_times.clone()?.wait_for(|time| *time >= min_time).await.ok()?) };
+    /// Returns the boot time from which the age of this validation counts, or `None` if this does not hold in `store`. One
+    /// that `is_retry` relies on no request that was sent before `now`.
+    pub(super) async fn evaluate(&self, store: &Store, now: Duration, is_retry: bool) -> Option<Duration> {
+        let is_recent = |swaps: &SwapHistory| match is_retry {
+            true => swaps.sent_at >= now,
+            false => swaps.get_validation_time() + VALIDATION_TTL / 2 >= now,
+        };
+        let wait_for_swap = async { Some(self.swaps.clone()?.wait_for(is_recent).await.ok()?.get_validation_time()) };
         // The caller holds a permit of the DELETE's class, which a read in `Class::Gc` could wait for.
         let read = store.get(Class::Control.into(), &self.key, None);
         tokio::select! {
             biased;
-            Some(sent_at) = wait_for_swap => Some(sent_at),
+            Some(time) = wait_for_swap => Some(time),
             object = read => (self.predicate)(&self.key, &object?).then_some(now),
         }
     }

@@ -17,11 +17,11 @@ impl HeadStore {
     pub(super) fn record_recent_head(&self, class: Class, write: &HeadWrite) {
         let (HeadWrite::Written(stored) | HeadWrite::Conflict(stored)) = write;
         let (StoredHead { key, head, .. }, mut heads) = (stored, self.recent_heads.lock());
-        if class == Class::Control {
+        if class.is_operation() {
             self.swapped_keys.lock().insert(head.id, key.clone());
         }
         let was_known = heads.remove(&key.name).is_some();
-        if head.state == DiskState::Live && (was_known || class == Class::Control) {
+        if head.state == DiskState::Live && (was_known || class.is_operation()) {
             let has_guest =
                 head.holder.is_some() || head.suspended_by.is_some() || find_interrupted_attachment(head).is_some();
             let is_released = !has_guest && matches!(write, HeadWrite::Written(_));

@@ -110,7 +110,7 @@ impl SlotStore {
     pub async fn create_hedged_seal(&self, log_id: LogId, slot: SlotId, copy_count: usize) -> bool {
         let key = slot.format_key(log_id);
         let seal = encode_object(&key, &CommitHeader::Seal);
-        match self.store.create_hedged(Class::Control.into(), &key, seal, copy_count).await {
+        match self.store.create_hedged(Class::Recovery.into(), &key, seal, copy_count).await {
             WriteOutcome::Conflict(object) => {
                 matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _)))
             }
@@ -121,9 +121,9 @@ impl SlotStore {
     /// Returns whether `slot` has a seal. The first of `copy_count` reads decides, unless it finds something else.
     pub async fn has_seal(&self, log_id: LogId, slot: SlotId, copy_count: usize) -> bool {
         let key = slot.format_key(log_id);
-        let object = self.store.get_hedged(Class::Control.into(), &key, Some(0..HEADER_READ_SIZE), copy_count).await;
+        let object = self.store.get_hedged(Class::Recovery.into(), &key, Some(0..HEADER_READ_SIZE), copy_count).await;
         object.is_some_and(|object| matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _))))
-            || matches!(self.index_slot(Class::Control, log_id, slot).await, Ok(None))
+            || matches!(self.index_slot(Class::Recovery, log_id, slot).await, Ok(None))
     }
 
     /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
@@ -253,7 +253,7 @@ impl SlotStore {
         limits: &HeaderLimits,
     ) -> Result<Option<(IndexedCommit, HeaderPermit)>> {
         let (key, _read_permit) = (slot.format_key(log_id), limits.acquire_read_permit().await);
-        let (mut header, encoded) = self.read_header_or_trailer(Class::Control, &key).await?;
+        let (mut header, encoded) = self.read_header_or_trailer(Class::Recovery, &key).await?;
         let CommitHeader::Records { entries, .. } = &header else { return Ok(None) };
         let entry_count = entries.len();
         let permit = match limits.try_acquire_permit(entry_count) {

@@ -137,7 +137,7 @@ impl ForkCreation {
         let guard = run_until_request_end(lock).await?;
         let create = async move {
             // Most forks are woken at once, on the host that has created them.
-            let _entry = self.manager.prepare_wake(&self.specification.name, false);
+            let _entry = self.manager.prepare_wake(Class::Control, &self.specification.name, false);
             let result = self.manager.creator.repeat_attempt(|| self.try_create_fork().boxed()).await;
             self.admission.finish(result.as_ref().map(|fork| !fork.already_existed));
             match result {
@@ -361,7 +361,13 @@ impl ForkCreation {
                 let write = manager.heads.swap_head(Class::Control.into(), &reservation, head).await?;
                 return Ok((write.into_current(), None));
             }
-            let opening = Opening { manager: &manager, attachment: manager.generate_attachment(), keys, prefetch };
+            let opening = Opening {
+                manager: &manager,
+                class: Class::Control,
+                attachment: manager.generate_attachment(),
+                keys,
+                prefetch,
+            };
             let (write, disk) = opening.swap_head(&reservation, head).await?;
             Ok((write.into_current(), disk))
         };

@@ -137,8 +137,13 @@ impl DiskManager {
     }
 
     /// Starts the write that a wake of `name` must await before its swap.
-    fn prepare_wake(&self, name: &DiskName, is_hedged: bool) -> Option<HolderEntryGuard> {
-        Some(self.heads.index_writer.prepare_holder_entry(&self.logs.get_newest()?.get_holder(), name, is_hedged))
+    fn prepare_wake(&self, class: Class, name: &DiskName, is_hedged: bool) -> Option<HolderEntryGuard> {
+        Some(self.heads.index_writer.prepare_holder_entry(
+            class,
+            &self.logs.get_newest()?.get_holder(),
+            name,
+            is_hedged,
+        ))
     }
 
     fn to_arc(&self) -> Arc<Self> {

@@ -41,6 +41,11 @@ impl From<InterruptionPolicy> for ReleaseOptions {
     }
 }
 
+/// An operation that `is_forced` is how users recover a lost host's disks.
+pub(super) fn choose_class(is_forced: bool) -> Class {
+    if is_forced { Class::Recovery } else { Class::Control }
+}
+
 fn refuse_held_disk(name: &DiskName, holder: &Holder) -> EngineError {
     EngineError::HeldElsewhere { name: name.clone(), holder: holder.clone().into() }
 }
@@ -115,7 +120,7 @@ impl DiskManager {
         loop {
             let stored = match changed_head.take().filter(|stored| stored.head.state == DiskState::Live) {
                 Some(stored) => check_request_scope(&*self.environment).map(|()| stored)?,
-                None => self.heads.read_live_head(Class::Control.into(), name).await?,
+                None => self.heads.read_live_head(choose_class(is_forced).into(), name).await?,
             };
             progress.check_version(&stored, expected_version)?;
             if is_forced && !has_attempted_takeover {
@@ -124,7 +129,7 @@ impl DiskManager {
             }
             let mut observed = None;
             if let Some(holder) = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                let read = self.descriptors.read_descriptor(Class::Control, holder.log_id);
+                let read = self.descriptors.read_descriptor(choose_class(is_forced), holder.log_id);
                 let observed = observed.insert(run_until_request_end(read).await??);
                 progress.record_descriptor(&stored.head, &observed.descriptor);
                 // An eviction cannot be cancelled once it has begun.

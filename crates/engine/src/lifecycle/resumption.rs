@@ -25,10 +25,10 @@ async fn open_disk(manager: &DiskManager, name: &DiskName, journal: WriteJournal
         || EngineError::Conflict(format!("disk {name} was woken, slept or changed since its daemon ended"));
     let (id, memory) = (journal.attachment_id(), manager.disk_services.memory.clone());
     // The takeover hides the latency of this write, so it needs no hedge.
-    let _entry = manager.prepare_wake(name, false);
+    let _entry = manager.prepare_wake(Class::Recovery, name, false);
     let read_journal = manager.environment.run_blocking(move || Replay::read(journal, memory));
     let (mut replay, mut current) =
-        futures::try_join!(read_journal, manager.heads.read_live_head(Class::Control.into(), name))?;
+        futures::try_join!(read_journal, manager.heads.read_live_head(Class::Recovery.into(), name))?;
     let mut recovered_log = None;
     loop {
         let attachment = Attachment { id, wake_nonce: replay.journal.resolve_wake_nonce(current.head.wake_nonce) };
@@ -60,7 +60,7 @@ async fn open_disk(manager: &DiskManager, name: &DiskName, journal: WriteJournal
         let wake_nonce = replay.journal.prepare_wake_nonce(manager.generate_attachment().wake_nonce);
         let holder = log.allocate_holder();
         resume_from_journal(&mut head, holder.clone(), attachment, wake_nonce);
-        match manager.heads.swap_head(Class::Control.into(), &current, head).await? {
+        match manager.heads.swap_head(Class::Recovery.into(), &current, head).await? {
             HeadWrite::Written(stored) => {
                 replay.journal.resolve_wake_nonce(wake_nonce);
                 return Ok(manager.start_disk(stored, log, prefetch, Some(replay)));

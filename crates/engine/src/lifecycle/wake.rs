@@ -7,7 +7,7 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::interruption::InterruptionPolicy;
-use super::release::{ReleaseOptions, ReleaseProgress};
+use super::release::{ReleaseOptions, ReleaseProgress, choose_class};
 use crate::bucket::{ContentVersion, HeadWrite, StoredHead, check_content_version};
 use crate::disk::{Disk, DiskInfo, Replay};
 use crate::error::{EngineError, Result};
@@ -156,6 +156,7 @@ impl DiskManager {
 /// The swap that makes this host the holder of a head.
 pub(super) struct Opening<'a> {
     pub manager: &'a DiskManager,
+    pub class: Class,
     pub attachment: Attachment,
     pub keys: DiskKeys,
     /// Is replaced if it has another manifest than the head.
@@ -180,13 +181,13 @@ impl Opening<'_> {
 
     /// Replaces `current` by `head` with this host as its holder. Returns the open disk unless the swap has conflicted.
     pub async fn swap_head(self, current: &StoredHead, mut head: Head) -> Result<(HeadWrite, Option<Arc<Disk>>)> {
-        let Self { manager, attachment, keys, prefetch } = self;
+        let Self { manager, class, attachment, keys, prefetch } = self;
         let prefetch = prefetch.filter(|prefetch| prefetch.manifest.reference == head.manifest);
         let prefetch = prefetch.unwrap_or_else(|| Self::start_prefetch(manager, head.id, &keys, &head.manifest));
         let log = manager.logs.wait_for_active().await;
         let holder = log.allocate_holder();
         protocol::head::wake_disk(&mut head, holder.clone(), attachment);
-        let write = manager.heads.swap_head(Class::Control.into(), current, head).await?;
+        let write = manager.heads.swap_head(class.into(), current, head).await?;
         let disk = match &write {
             HeadWrite::Written(stored) => Some(manager.start_disk(stored.clone(), log, prefetch, None)),
             HeadWrite::Conflict(current) => {
@@ -210,13 +211,17 @@ struct Wake<'a> {
 }
 
 impl Wake<'_> {
+    fn get_class(&self) -> Class {
+        choose_class(self.mode == WakeMode::Force)
+    }
+
     async fn open_disk(mut self) -> Result<Arc<Disk>> {
         let (manager, name) = (self.manager, self.name);
         if let Some(disk) = manager.confirm_open_disk(name, self.expected_version).await? {
             return Ok(disk);
         }
         tracing::trace!(disk = %name, "began the wake");
-        let _entry = manager.prepare_wake(name, true);
+        let _entry = manager.prepare_wake(self.get_class(), name, true);
         // Only the success of its swap shows that this version is current, so an error waits for a read of the head.
         if let Some(stored) = manager.heads.take_released_head(name)
             && check_head_tenant(&stored.key, &stored.head).is_ok()
@@ -268,7 +273,8 @@ impl Wake<'_> {
             protocol::head::confirm_release(&mut head);
         }
         let keys = manager.packs.keys.load_disk_keys(&head).await?;
-        let (write, disk) = Opening { manager, attachment, keys, prefetch: None }.swap_head(stored, head).await?;
+        let opening = Opening { manager, class: self.get_class(), attachment, keys, prefetch: None };
+        let (write, disk) = opening.swap_head(stored, head).await?;
         if let HeadWrite::Conflict(current) = write {
             let is_followed = current.head.epoch > stored.head.epoch + 1 && (is_read || current.may_follow_own_swap);
             self.may_have_landed |= is_followed || current.head.wake_nonce == attachment.wake_nonce;

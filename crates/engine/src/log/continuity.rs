@@ -17,7 +17,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Log {
     fn has_recent_heartbeat(&self) -> bool {
-        let due_at = *self.ownership.heartbeat_sent_at.borrow() + self.config.heartbeat_interval;
+        let due_at = self.ownership.heartbeat_history.borrow().sent_at + self.config.heartbeat_interval;
         !self.is_sealed() && self.environment.get_boot_time() < due_at + MAX_HEARTBEAT_DELAY
     }
 }
@@ -59,7 +59,7 @@ impl OwnLogs {
     async fn wait_for_recent_heartbeat(&self) -> Arc<Log> {
         loop {
             let log = self.wait_for_active().await;
-            let mut heartbeats = log.ownership.heartbeat_sent_at.subscribe();
+            let mut heartbeats = log.ownership.heartbeat_history.subscribe();
             if log.has_recent_heartbeat() && log.get_healthy_since().is_some() {
                 return log;
             }

@@ -235,7 +235,7 @@ impl Log {
 
     /// Returns whether a forced wake sealed this log to end `attachment_id`.
     pub async fn is_evicted(&self, attachment_id: AttachmentId) -> Result<bool> {
-        let read = || self.descriptors.read_descriptor(Class::Control, self.id);
+        let read = || self.descriptors.read_descriptor(Class::Recovery, self.id);
         let stored = self.sealed_descriptor.get_or_init(read).await.as_ref().map_err(Clone::clone)?;
         Ok(stored.descriptor.is_evicted(attachment_id))
     }

@@ -14,6 +14,7 @@ use wakedisk_store::{Class, Direction};
 use super::confirmations::{Confirmations, RequestNumber};
 use super::destination::{FALLBACK_DELAY, FastTier};
 use super::{Log, LogWriter};
+use crate::bucket::SwapHistory;
 use crate::protocol::Lease;
 use crate::util::token_bucket::TokenBucket;
 
@@ -42,8 +43,7 @@ struct Heartbeats {
 pub(super) struct Ownership {
     heartbeats: Mutex<Heartbeats>,
     lease_renewed: Notify,
-    /// The boot time at which the latest successful heartbeat was first sent.
-    pub heartbeat_sent_at: watch::Sender<Duration>,
+    pub heartbeat_history: watch::Sender<SwapHistory>,
     pub confirmations: Confirmations,
     /// The first request after the latest waiter that has asked for a read of the descriptor.
     requested_read: watch::Sender<RequestNumber>,
@@ -55,7 +55,7 @@ impl Ownership {
         Self {
             heartbeats: Mutex::default(),
             lease_renewed: Notify::new(),
-            heartbeat_sent_at: Default::default(),
+            heartbeat_history: Default::default(),
             confirmations: Confirmations::default(),
             requested_read: Default::default(),
             read_budget: Mutex::new(TokenBucket::new(CONFIRMATIONS_PER_SECOND, MAX_CONFIRMATION_BURST)),
@@ -127,7 +127,7 @@ impl Log {
         heartbeats.run_end = now + self.config.heartbeat_interval * MAX_HEARTBEAT_GAP;
         heartbeats.lease.record_heartbeat(first_sent_at, &self.config);
         self.ownership.lease_renewed.notify_waiters();
-        self.ownership.heartbeat_sent_at.send_replace(first_sent_at);
+        self.ownership.heartbeat_history.send_modify(|history| history.record_swap(first_sent_at, now));
     }
 
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.

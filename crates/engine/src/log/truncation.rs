@@ -39,7 +39,7 @@ impl Log {
         Precondition::require_active_log(
             self.id,
             self.published.borrow().swap_count,
-            self.ownership.heartbeat_sent_at.subscribe(),
+            self.ownership.heartbeat_history.subscribe(),
         )
     }
 

@@ -83,6 +83,10 @@ impl HedgeBudget {
         self.host_count.store(host_count.max(1), Relaxed);
     }
 
+    pub fn get_host_count(&self) -> usize {
+        self.host_count.load(Relaxed)
+    }
+
     pub fn add_start_credit(&self) {
         _ = self
             .start_credit
@@ -106,7 +110,7 @@ impl HedgeBudget {
 
     /// Returns how many identical PUTs to send for writing `byte_count` bytes to `key`.
     pub fn choose_write_copy_count(&self, class: Class, key: &str, byte_count: u64) -> usize {
-        let is_awaited = class == Class::Control && ARE_WRITES_HEDGED.try_get().unwrap_or(true);
+        let is_awaited = class.is_operation() && ARE_WRITES_HEDGED.try_get().unwrap_or(true);
         if !is_awaited || byte_count > MAX_HEDGED_WRITE_BYTES || !self.store.is_write_hedging_useful() {
             return 1;
         }
@@ -181,5 +185,5 @@ fn take_whole_copies(bucket: &mut TokenBucket, max_count: usize, copy_cost: f64)
 }
 
 pub(crate) fn is_urgent(class: Class) -> bool {
-    matches!(class, Class::DemandRead | Class::Control)
+    class == Class::DemandRead || class.is_operation()
 }

@@ -153,7 +153,7 @@ impl Archiver<'_> {
             let result = match Record::verify(record.id, &encoded.bytes) {
                 Ok(()) => Ok(encoded.bytes.clone()),
                 Err(_) if !self.archive.lock().disks.contains(key) => continue,
-                Err(_) => repacker.read_intact_copy(Class::Control.into(), record).await,
+                Err(_) => repacker.read_intact_copy(Class::Recovery.into(), record).await,
             };
             match result {
                 Ok(bytes) => {

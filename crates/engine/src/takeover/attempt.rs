@@ -37,6 +37,8 @@ const MAX_MARKER_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(300);
 const TABLE_COPY_COUNT: usize = 4;
+/// With more hosts than this, none sends [`EarlyReads`] before it has won the claim.
+const MAX_EARLY_READER_COUNT: usize = 8;
 const ADMISSION_POLL_DELAY: Duration = Duration::from_millis(50);
 /// The delay before an attempt that follows a repeated failure to read from log servers.
 const SERVER_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -54,7 +56,7 @@ impl EarlyReads {
         let (slots, owned_descriptor) = (recoverer.slots.clone(), descriptor.clone());
         let copy_count = recoverer.choose_copy_count(TABLE_COPY_COUNT);
         let table =
-            async move { slots.read_table(Class::Control, log_id, &owned_descriptor, copy_count).await.map(Arc::new) };
+            async move { slots.read_table(Class::Recovery, log_id, &owned_descriptor, copy_count).await.map(Arc::new) };
         Self {
             listings: recoverer.list_lanes(log_id, descriptor),
             table: table.boxed().shared(),
@@ -62,9 +64,12 @@ impl EarlyReads {
         }
     }
 
-    /// Every host with a forced wake races for the claim. A log with servers has next to nothing in its lanes, so only the
-    /// winner lists them.
-    pub async fn poll_forever(&self, descriptor: &LogDescriptor) -> Infallible {
+    /// Every host with a forced wake races for the claim, so in a large cluster only the winner reads. A log with servers has
+    /// next to nothing in its lanes, so only the winner lists them.
+    pub async fn poll_forever(&self, recoverer: &Recoverer, descriptor: &LogDescriptor) -> Infallible {
+        if recoverer.heads.hedges.get_host_count() > MAX_EARLY_READER_COUNT {
+            return std::future::pending().await;
+        }
         let prepare_lanes = async {
             if descriptor.server_groups.is_empty() {
                 futures::join!(join_all(self.listings.clone()), self.peers.clone());
@@ -107,6 +112,7 @@ pub(super) async fn release_disks(
         let deferred_count = selection.get_deferred_count();
         tracing::info!(log = %takeover.log_id, deferred_count, "reading the log again for disks that did not fit");
         schedule.record_pass(&selection, true);
+        takeover.work.start_pass();
         takeover.record_progress();
     }
 }
@@ -158,9 +164,11 @@ impl<'a> LogRecovery<'a> {
         let &Self { recoverer, takeover, descriptor, zonal, .. } = self;
         let log_id = takeover.log_id;
         takeover.set_phase(Phase::Sealing);
+        takeover.work.start_attempt();
         let Some((quorum, servers, sealed)) = self.seal_log(schedule, retries.server_wait).await? else {
             tracing::info!(log = %log_id, "the takeover waits for the memory of another");
             while !recoverer.try_admit_large_index(takeover) {
+                takeover.work.record_queueing();
                 sleep(ADMISSION_POLL_DELAY).await;
             }
             return Ok(None);
@@ -267,11 +275,10 @@ impl<'a> LogRecovery<'a> {
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
         let seal_copy_count = recoverer.choose_seal_copy_count(descriptor);
-        let lanes = self
-            .early_reads
-            .listings
-            .iter()
-            .map(async |listing| recoverer.seal_lane(log_id, listing.clone().await, &index, seal_copy_count).await);
+        let lanes =
+            self.early_reads.listings.iter().map(async |listing| {
+                recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await
+            });
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();
@@ -323,7 +330,7 @@ async fn read_early_heads(
     loop {
         let key = new_disks.recv().await.expect("the index holds a sender");
         let heads = recoverer.heads.clone();
-        let read_head = |key| async move { heads.read_existing_head(Class::Control.into(), &key).await };
+        let read_head = |key| async move { heads.read_existing_head(Class::Recovery.into(), &key).await };
         reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());
     }
 }

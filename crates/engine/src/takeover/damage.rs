@@ -54,7 +54,7 @@ pub(super) async fn release_repaired_disks(
         let (scope, archive_descriptor) = ReplayScope::select_archive(descriptor, previous);
         result = repair_scope(recoverer, takeover, &archive_descriptor, &scope, &previous.damaged_disks).await;
         let other_disks = Vec::from_iter(scope.excluded_disks);
-        if recoverer.select_held_disks(Class::Control, takeover.log_id, other_disks).await.is_empty() {
+        if recoverer.select_held_disks(Class::Recovery, takeover.log_id, other_disks).await.is_empty() {
             return result;
         }
     }
@@ -69,7 +69,7 @@ async fn repair_scope(
     scope: &ReplayScope,
     damaged_disks: &[DiskKey],
 ) -> Result<()> {
-    let (log_id, requester) = (takeover.log_id, Class::Control.into());
+    let (log_id, requester) = (takeover.log_id, Class::Recovery.into());
     let early_reads = EarlyReads::new(recoverer, log_id, descriptor);
     let outcome = tokio::select! {
         biased;
@@ -116,7 +116,7 @@ impl Recoverer {
     pub async fn check_record_keys(self: &Arc<Self>, stored: &StoredHead) -> Result<()> {
         let (Some(holder), Some(_)) = (&stored.head.holder, &stored.head.tenant) else { return Ok(()) };
         let _held_keys = self.packs.keys.load_disk_keys(&stored.head).await?;
-        let descriptor = self.descriptors.read_descriptor(Class::Control, holder.log_id).await?.descriptor;
+        let descriptor = self.descriptors.read_descriptor(Class::Recovery, holder.log_id).await?.descriptor;
         if !descriptor.is_listed_as_damaged(&stored.key) {
             return Ok(());
         }
@@ -138,7 +138,7 @@ impl Recoverer {
     /// Tries each unfinished takeover of `host_name` again, and abandons its log if that is unreadable. Returns the disks
     /// that those logs still hold.
     pub async fn abandon_logs(self: &Arc<Self>, host_name: &str) -> Result<Vec<DiskName>> {
-        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let log_ids = self.descriptors.list_logs(Class::Recovery).await;
         let reads = log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id));
         let mut logs = Vec::from_iter(try_join_all(reads).await?.into_iter().flatten());
         logs.retain(|stored| stored.descriptor.host_name == host_name && stored.descriptor.state == LogState::Sealing);
@@ -162,20 +162,20 @@ impl Recoverer {
     /// Lists the damaged disks of `descriptor` whose heads still name `log_id`, or are unreadable.
     pub async fn list_held_disks(&self, log_id: LogId, descriptor: &LogDescriptor) -> Vec<DiskName> {
         let LogState::Recovered(outcome) = &descriptor.state else { return Vec::new() };
-        let keys = self.select_held_disks(Class::Control, log_id, outcome.damaged_disks.clone()).await;
+        let keys = self.select_held_disks(Class::Recovery, log_id, outcome.damaged_disks.clone()).await;
         keys.into_iter().map(|key| key.name).collect()
     }
 
     /// Returns the slot of the lane's seal. Reads no commit header.
     async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64) -> u64 {
-        let last_slot = self.slots.list_lane_for_seal(Class::Control, log_id, lane, floor).await.pop();
+        let last_slot = self.slots.list_lane_for_seal(Class::Recovery, log_id, lane, floor).await.pop();
         let mut slot = last_slot.map_or(floor, |(slot, _)| slot);
         while !self.slots.create_seal(log_id, SlotId { lane, slot }).await {
             slot += 1;
         }
         // Clean-up keeps one seal, which must be the first. A recoverer of release 0.1.0 may have added another.
         while slot > floor
-            && matches!(self.slots.index_slot(Class::Control, log_id, SlotId { lane, slot: slot - 1 }).await, Ok(None))
+            && matches!(self.slots.index_slot(Class::Recovery, log_id, SlotId { lane, slot: slot - 1 }).await, Ok(None))
         {
             slot -= 1;
         }
@@ -186,9 +186,9 @@ impl Recoverer {
     /// later has no record in it.
     async fn find_held_disks(&self, log_id: LogId, descriptor: &LogDescriptor) -> Result<Vec<DiskKey>> {
         if !self.index.is_complete() || is_replacement_descriptor(descriptor) {
-            return self.scan_held_disks(Class::Control, log_id).await;
+            return self.scan_held_disks(Class::Recovery, log_id).await;
         }
-        let (requester, mut names, mut after) = (Class::Control.into(), BTreeSet::new(), None);
+        let (requester, mut names, mut after) = (Class::Recovery.into(), BTreeSet::new(), None);
         loop {
             let (entries, is_truncated) =
                 self.index.list_holder_page(requester, Some(&descriptor.host_name), after.as_ref()).await;
@@ -200,7 +200,7 @@ impl Recoverer {
         }
         let incarnations = try_join_all(names.iter().map(|name| self.heads.list_incarnations(requester, name))).await?;
         Ok(self
-            .select_held_disks(Class::Control, log_id, incarnations.into_iter().filter_map(|mut keys| keys.pop()))
+            .select_held_disks(Class::Recovery, log_id, incarnations.into_iter().filter_map(|mut keys| keys.pop()))
             .await)
     }
 
@@ -224,9 +224,9 @@ impl Recoverer {
 
     /// Returns false only if no recoverer has sealed all lanes of `log_id`. Does not need the log's descriptor.
     pub async fn may_have_seals(&self, log_id: LogId) -> bool {
-        let list_last_slot = async || self.slots.list_lane(Class::Control, log_id, 0, 0).await.pop();
+        let list_last_slot = async || self.slots.list_lane(Class::Recovery, log_id, 0, 0).await.pop();
         let Some(slot) = list_last_slot().await else { return false };
-        match self.slots.index_slot(Class::Control, log_id, SlotId { lane: 0, slot }).await {
+        match self.slots.index_slot(Class::Recovery, log_id, SlotId { lane: 0, slot }).await {
             Ok(records) => records.is_none(),
             // Truncation may have deleted the slot meanwhile.
             Err(_) => list_last_slot().await >= Some(slot),

@@ -59,11 +59,11 @@ async fn find_peers(recoverer: &Recoverer, log_id: LogId) -> Vec<Peer> {
         return Vec::new();
     }
     let search = async {
-        let mut log_ids = recoverer.descriptors.list_logs(Class::Control).await;
+        let mut log_ids = recoverer.descriptors.list_logs(Class::Recovery).await;
         log_ids.retain(|id| *id != log_id && !recoverer.logs.contains(*id));
         log_ids.sort_by_cached_key(|_| recoverer.environment.generate_random());
         let reads =
-            log_ids.iter().take(SHARES_PER_LOG).map(|id| recoverer.descriptors.read_descriptor(Class::Control, *id));
+            log_ids.iter().take(SHARES_PER_LOG).map(|id| recoverer.descriptors.read_descriptor(Class::Recovery, *id));
         let descriptors = join_all(reads).await.into_iter().flatten();
         let active = descriptors.filter(|stored| stored.descriptor.state == LogState::Active);
         active.filter_map(|stored| Peer::bind(&recoverer.logs, &stored.descriptor.api_url, stored.log_id)).collect()
@@ -210,7 +210,7 @@ pub(super) fn check_packs(
         *end = (*end).max(u64::from(location.offset) + u64::from(location.length));
     }
     let check_pack = |(pack, end): (PackId, u64)| {
-        let requester = Requester { class: Class::Control, owner: pack.disk_id.into() };
+        let requester = Requester { class: Class::Recovery, owner: pack.disk_id.into() };
         recoverer.packs.reader.check_pack_size(requester, pack, end)
     };
     try_join_all(pack_ends.into_iter().map(check_pack)).map_ok(drop).boxed()
@@ -229,7 +229,7 @@ impl Recoverer {
         // Requests to log stores and log servers carry this host's credentials, so only the main bucket may name one.
         let mut server_groups = Vec::new();
         if !share.log_stores.is_empty() || share.records.iter().any(LoggedRecord::has_copy_on_servers) {
-            let descriptor = self.descriptors.read_descriptor(Class::Control, share.log_id).await?.descriptor;
+            let descriptor = self.descriptors.read_descriptor(Class::Recovery, share.log_id).await?.descriptor;
             if descriptor.log_stores != share.log_stores {
                 let message = format!("the repack request's log_stores are not those of log {}", share.log_id);
                 return Err(EngineError::InvalidArgument(message));

@@ -53,7 +53,7 @@ impl Recoverer {
     ) -> Option<StoredHead> {
         let poll_head = async {
             while self.probe_attachment(last, TAKEOVER_PROBE_TIMEOUT).await {
-                match self.heads.read_existing_head(Class::Control.into(), &stored.key).await {
+                match self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await {
                     Ok(current) if current.etag != stored.etag => return Some(current),
                     _ => sleep(REATTACHMENT_POLL_DELAY).await,
                 }
@@ -112,7 +112,7 @@ impl Recoverer {
             return Ok(outcome);
         }
         // The answer may come from a later process at the holder's address, so only the head counts.
-        let current = self.heads.read_live_head(Class::Control.into(), &key.name).await;
+        let current = self.heads.read_live_head(Class::Recovery.into(), &key.name).await;
         let is_unchanged = current.is_ok_and(|current| {
             current.head.holder == head.holder && current.head.attachment_id == head.attachment_id
         });
@@ -126,7 +126,7 @@ impl Recoverer {
         loop {
             // Only a read that begins after the deadline shows that no heartbeat has preceded it.
             let is_last_read = Instant::now() >= deadline;
-            *observed = self.descriptors.refresh_descriptor(Class::Control, observed.clone()).await?;
+            *observed = self.descriptors.refresh_descriptor(Class::Recovery, observed.clone()).await?;
             if observed.etag != etag || is_last_read {
                 return Ok(observed.etag != etag && observed.descriptor.state == LogState::Active);
             }

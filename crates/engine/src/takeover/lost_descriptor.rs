@@ -18,7 +18,7 @@ impl Recoverer {
         // A running host moves its disks to a new log meanwhile, and a corruption of responses may end.
         sleep(EngineConfig::default().failure_timeout).await;
         let mut floors = vec![0; self.config.lane_count];
-        for id in self.slots.list_slots(Class::Control, log_id, LANES_PER_RANGE).await.into_iter().rev() {
+        for id in self.slots.list_slots(Class::Recovery, log_id, LANES_PER_RANGE).await.into_iter().rev() {
             floors.resize(floors.len().max(id.lane + 1), 0);
             floors[id.lane] = id.slot;
         }

@@ -14,15 +14,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use az::SaturatingAs;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
-use wakedisk_store::Class;
+use wakedisk_store::{Class, Direction, SaturatingDuration};
 
 use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
 use super::peers::Peer;
 use super::progress::Takeover;
-use super::{Goal, Recoverer, TakeoverRequest, damage};
+use super::{Goal, Recoverer, Role, TakeoverRequest, damage};
 use crate::bucket::{DescriptorWrite, StoredDescriptor};
 use crate::error::{EngineError, Result};
 use crate::protocol::compute_lease_expiry;
@@ -30,9 +32,16 @@ use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finis
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
 const CLAIM_INTERVAL_COUNT: u32 = 4;
-/// Every host that follows a takeover polls the same key, without hedging. The delay grows with the time waited.
+/// A follower that the claimant does not answer polls the descriptor, without hedging. The delay grows with the time waited.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(50);
 const POLL_DELAY_DIVISOR: u32 = 32;
+/// A claim waits this long, times the square root of the throttle factor, for each other log that the host has claimed. So the logs of a lost
+/// zone go to different hosts.
+const DELAY_PER_CLAIM: Duration = Duration::from_millis(400);
+/// It also waits a random part of this for each other log that the host may claim, so that few hosts race for each.
+const MAX_DELAY_PER_CANDIDATE: Duration = Duration::from_millis(100);
+/// Bounds each of the two.
+const MAX_CLAIM_DELAY: Duration = Duration::from_secs(4);
 
 enum State {
     /// Swaps the descriptor to `Sealing` with this host's claim.
@@ -70,9 +79,12 @@ pub(super) async fn run_takeover(
     let machine = Machine { recoverer, takeover, goal, evicted_attachment, is_own };
     let mut state = machine.choose_state(match observed {
         Some(observed) => observed,
-        None => recoverer.descriptors.read_descriptor(Class::Control, log_id).await?,
+        None => recoverer.descriptors.read_descriptor(Class::Recovery, log_id).await?,
     });
     loop {
+        if matches!(state, State::Following(_) | State::Recovered(_)) {
+            takeover.set_role(Role::Follower);
+        }
         state = match state {
             State::Claiming(stored) => match machine.claim_log(stored).await? {
                 State::Claiming(current)
@@ -150,15 +162,52 @@ impl Machine<'_> {
             let ids = self.recoverer.recoveries.pending_evictions.list_others(&descriptor.host_name, first_id);
             descriptor = evict_other_attachments(descriptor, ids);
         }
-        self.recoverer.descriptors.swap_descriptor(Class::Control, stored, descriptor).await
+        self.recoverer.descriptors.swap_descriptor(Class::Recovery, stored, descriptor).await
+    }
+
+    /// Leaves the claim to hosts with less work for a while. Returns whether it has waited.
+    async fn defer_claim(&self) -> bool {
+        let (recoverer, store, started_at) = (self.recoverer, self.recoverer.slots.get_store(), Instant::now());
+        if self.goal != Goal::Recover || self.is_lease_revoked() || *self.takeover.role.borrow() == Role::Claimant {
+            return false;
+        }
+        self.takeover.set_role(Role::Candidate);
+        let (claim_count, candidate_count) = recoverer.count_other_claims(self.takeover);
+        if claim_count + candidate_count == 0 {
+            return false;
+        }
+        let fraction = (recoverer.environment.generate_random() % 1024) as f64 / 1024.0;
+        let max_random_delay = MAX_DELAY_PER_CANDIDATE * (claim_count + candidate_count).saturating_as();
+        let random_delay = max_random_delay.min(MAX_CLAIM_DELAY).saturating_mul_f64(fraction);
+        loop {
+            let throttle_factor =
+                store.get_throttle_factor(Direction::Read).max(store.get_throttle_factor(Direction::Write));
+            let claim_count = recoverer.count_other_claims(self.takeover).0;
+            let claim_delay = DELAY_PER_CLAIM.saturating_mul_f64(claim_count as f64 * throttle_factor.sqrt());
+            let deadline = started_at + random_delay + claim_delay.min(MAX_CLAIM_DELAY);
+            if Instant::now() >= deadline {
+                return true;
+            }
+            sleep_until(deadline.min(Instant::now() + MAX_DELAY_PER_CANDIDATE)).await;
+        }
     }
 
     async fn claim_log(&self, stored: StoredDescriptor) -> Result<State> {
+        let is_deferred = self.defer_claim().await;
+        self.takeover.set_role(Role::Claimant);
+        // The time as a follower or a candidate is no stall.
+        self.takeover.work.record_queueing();
+        if is_deferred {
+            let current = self.recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored.clone()).await?;
+            if current.etag != stored.etag {
+                return Ok(self.choose_state(current));
+            }
+        }
         let early_reads = EarlyReads::new(self.recoverer, stored.log_id, &stored.descriptor);
         let write = tokio::select! {
             biased;
             write = self.swap_claim(&stored, self.describe_claim()) => write?,
-            never = early_reads.poll_forever(&stored.descriptor) => match never {},
+            never = early_reads.poll_forever(self.recoverer, &stored.descriptor) => match never {},
         };
         let written = match write {
             DescriptorWrite::Written(written) => written,
@@ -176,9 +225,10 @@ impl Machine<'_> {
             Peer::bind(&self.recoverer.logs, &claim.api_url, claim.own_log_id?)
         };
         let (log_id, claimant) = (stored.log_id, bind_claimant(&stored));
+        let trusted_until = watch::Sender::new(Instant::now());
         let poll_claim = async {
             loop {
-                match self.poll_claim(stored).await? {
+                match self.poll_claim(stored, trusted_until.subscribe()).await? {
                     State::Following(current) if bind_claimant(&current) == claimant => stored = current,
                     state => return Ok(state),
                 }
@@ -187,14 +237,22 @@ impl Machine<'_> {
         tokio::select! {
             biased;
             state = poll_claim => state,
-            never = self.takeover.disks.receive_updates(self.recoverer, log_id, claimant.clone()) => match never {},
+            never = self.takeover.disks.receive_updates(self.recoverer, log_id, claimant.clone(), &trusted_until) => match never {},
         }
     }
 
-    async fn poll_claim(&self, stored: StoredDescriptor) -> Result<State> {
+    /// Sends no read before `trusted_until`, so the store's load does not depend on the number of followers.
+    async fn poll_claim(&self, stored: StoredDescriptor, mut trusted_until: watch::Receiver<Instant>) -> Result<State> {
         let (environment, max_delay) = (&self.recoverer.environment, self.recoverer.config.heartbeat_interval);
         let waited = environment.get_boot_time().saturating_sub(self.takeover.lease_start.lock().unwrap_or_default());
         sleep((waited / POLL_DELAY_DIVISOR).min(max_delay).max(MIN_POLL_DELAY)).await;
+        loop {
+            let deadline = *trusted_until.borrow_and_update();
+            if Instant::now() >= deadline {
+                break;
+            }
+            _ = timeout_at(deadline, trusted_until.changed()).await;
+        }
         Ok(self.choose_state(self.recoverer.descriptors.refresh_descriptor(Class::Heartbeat, stored).await?))
     }
 
@@ -216,25 +274,28 @@ impl Machine<'_> {
         self.release_claim(error).await
     }
 
-    /// Returns once `stored` is no longer `Sealing`. A stalled claim is published once, and not renewed.
+    /// Returns once `stored` is no longer `Sealing`. A stalled claim is published once, and is not renewed. It never replaces
+    /// the claim of another host, which would make one more follower race that.
     async fn renew_claim(&self, stored: &mut StoredDescriptor) -> Result<()> {
-        let mut published_claim = stored.descriptor.claim.clone();
         while stored.descriptor.state == LogState::Sealing {
             sleep(self.recoverer.config.heartbeat_interval).await;
+            // Another host would only add requests to a store that throttles.
+            if self.recoverer.slots.get_store().is_recovery_waiting() {
+                self.takeover.work.record_queueing();
+            }
             let claim = self.describe_claim();
-            *stored = if claim.is_stalled && published_claim.as_ref() == Some(&claim) {
+            let is_outdated = |current: &Claim| current.host_name == claim.host_name && *current != claim;
+            *stored = if claim.is_stalled && !stored.descriptor.claim.as_ref().is_some_and(is_outdated) {
                 self.recoverer.descriptors.read_descriptor(Class::Heartbeat, stored.log_id).await?
             } else {
-                let write = self.swap_claim(stored, claim.clone()).await?;
-                published_claim = matches!(write, DescriptorWrite::Written(_)).then_some(claim);
-                write.into_current()
+                self.swap_claim(stored, claim).await?.into_current()
             };
         }
         Ok(())
     }
 
     async fn release_claim(&self, error: EngineError) -> Result<State> {
-        let stored = self.recoverer.descriptors.read_descriptor(Class::Control, self.takeover.log_id).await?;
+        let stored = self.recoverer.descriptors.read_descriptor(Class::Recovery, self.takeover.log_id).await?;
         // Slots are missing, without any damage, if another host has finished and cleaned up meanwhile.
         if stored.descriptor.state != LogState::Sealing {
             return Ok(self.choose_state(stored));
@@ -255,7 +316,7 @@ impl Machine<'_> {
             }
             let descriptor = finish_recovery(&stored.descriptor, outcome.clone());
             let descriptor = if self.goal == Goal::Abandon { mark_abandoned(descriptor) } else { descriptor };
-            stored = recoverer.descriptors.swap_descriptor(Class::Control, &stored, descriptor).await?.into_current();
+            stored = recoverer.descriptors.swap_descriptor(Class::Recovery, &stored, descriptor).await?.into_current();
         }
         tracing::info!(log = %log_id, host = stored.descriptor.host_name, "recovered log");
         recoverer.counters.recovery_count.fetch_add(1, Relaxed);

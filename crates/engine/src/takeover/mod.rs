@@ -15,6 +15,7 @@ mod loss;
 mod lost_descriptor;
 mod machine;
 mod neighbors;
+mod open_packs;
 mod outline;
 mod passes;
 mod peers;
@@ -75,6 +76,16 @@ pub(crate) enum Goal {
     Retry,
 }
 
+/// What this host does about the claim of a takeover.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Follower,
+    /// It waits before it claims, so that a host with less work may be first.
+    Candidate,
+    /// It is writing its claim, or has written it.
+    Claimant,
+}
+
 pub(crate) struct TakeoverRequest {
     pub log_id: LogId,
     pub goal: Goal,
@@ -99,6 +110,7 @@ pub(crate) struct Recoveries {
     pub pending_evictions: evictions::PendingEvictions,
     /// The memory of the indexes of all takeovers.
     index_bytes: Arc<AtomicU64>,
+    open_pack_bytes: Arc<AtomicU64>,
     peer_shares: Semaphore,
     streamed_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
@@ -114,6 +126,7 @@ impl Default for Recoveries {
             exited_writers: Mutex::default(),
             pending_evictions: Default::default(),
             index_bytes: Arc::default(),
+            open_pack_bytes: Arc::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             streamed_disks: Semaphore::new(MAX_STREAMED_DISKS),
             polling_wakes: Semaphore::new(4),
@@ -169,6 +182,14 @@ impl Recoverer {
         takeover.has_large_index.load(Relaxed)
     }
 
+    /// Returns how many other takeovers than `takeover` this host has claimed, and how many it may be about to claim.
+    fn count_other_claims(&self, takeover: &Takeover) -> (usize, usize) {
+        let running = self.recoveries.running.lock();
+        let others = running.values().filter(|other| other.log_id != takeover.log_id);
+        let candidate_count = others.clone().filter(|other| *other.role.borrow() == Role::Candidate).count();
+        (others.filter(|other| other.is_active_claimant()).count(), candidate_count)
+    }
+
     fn register_takeover(self: &Arc<Self>, request: TakeoverRequest, is_required: bool) -> Arc<Takeover> {
         let (key, mut running) = ((request.log_id, request.goal), self.recoveries.running.lock());
         let other = running.values().find(|other| other.log_id == request.log_id);
@@ -177,7 +198,9 @@ impl Recoverer {
             let takeover = Arc::new(Takeover::new(request.log_id, request.goal, lease_start));
             let (recoverer, task_takeover) = (self.clone(), takeover.clone());
             self.supervisor.spawn_task("takeover", async move {
-                let Some(result) = machine::run_takeover(&recoverer, &task_takeover, request).await.transpose() else {
+                let result = machine::run_takeover(&recoverer, &task_takeover, request).await;
+                task_takeover.set_role(Role::Follower);
+                let Some(result) = result.transpose() else {
                     return tracing::info!(log = %task_takeover.log_id, "the host's heartbeats have resumed");
                 };
                 if let Err(error) = &result {

@@ -57,11 +57,11 @@ impl PassSchedule {
             return std::future::pending().await;
         }
         let (started_at, health) = (Instant::now(), recoverer.slots.get_store().health());
-        let get_progress_time = || takeover.get_progress_time().max(*takeover.copied_at.lock()).max(started_at);
+        let get_progress_time = || takeover.work.get_activity_time().max(started_at);
         // A takeover sends all its PUTs itself, but can share the GET of an index page with any class.
         let is_relevant = |failure: &Failure| match failure.method {
             Method::Get | Method::List => true,
-            Method::Put => failure.requester.class == Class::Control,
+            Method::Put => failure.requester.class == Class::Recovery,
             Method::Delete => false,
         };
         while get_progress_time().elapsed() < self.stall_timeout || health.find_failure(is_relevant).is_none() {

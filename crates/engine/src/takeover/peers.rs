@@ -134,7 +134,7 @@ impl PeerBinding {
         if !logs.contains(self.receiver_log_id) {
             return Err(BindingError::WrongReceiver(self.receiver_log_id));
         }
-        let descriptor = descriptors.read_descriptor(Class::Control, self.sender_log_id).await;
+        let descriptor = descriptors.read_descriptor(Class::Recovery, self.sender_log_id).await;
         descriptor.map(drop).map_err(BindingError::UnknownSender)
     }
 }

@@ -10,13 +10,13 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 use wakedisk_format::{Claim, DiskKey, LogDescriptor, LogId};
 
-use super::Goal;
 use super::disk_updates::DiskUpdates;
+use super::{Goal, Role};
 use crate::bucket::StoredHead;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 
-/// A takeover that has neither reached a further phase nor released a disk for this long lets other hosts race it.
+/// A takeover that has made no progress for this long lets other hosts race it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,67 @@ pub(super) enum Phase {
     Copying,
     WaitingForLease,
     ListingDisks,
+}
+
+/// Tells a takeover that is slow, as on a throttled store, from one that is stuck or repeats its work.
+pub(super) struct WorkMeter(Mutex<Work>);
+
+struct Work {
+    /// The finished reads and uploads of the current attempt.
+    step_count: u64,
+    /// The highest `step_count` of the current pass.
+    max_step_count: u64,
+    last_step_at: Instant,
+    last_progress_at: Instant,
+    /// When the takeover last waited for this host's other work, which is no stall either.
+    last_queued_at: Instant,
+}
+
+impl Default for WorkMeter {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self(Mutex::new(Work {
+            step_count: 0,
+            max_step_count: 0,
+            last_step_at: now,
+            last_progress_at: now,
+            last_queued_at: now,
+        }))
+    }
+}
+
+impl WorkMeter {
+    pub fn start_pass(&self) {
+        self.0.lock().max_step_count = 0;
+    }
+
+    pub fn start_attempt(&self) {
+        self.0.lock().step_count = 0;
+    }
+
+    /// A step is progress only if no earlier attempt of the pass got as far.
+    pub fn record_step(&self) {
+        let work = &mut *self.0.lock();
+        (work.step_count, work.last_step_at) = (work.step_count + 1, Instant::now());
+        if work.step_count > work.max_step_count {
+            (work.max_step_count, work.last_progress_at) = (work.step_count, work.last_step_at);
+        }
+    }
+
+    pub fn record_queueing(&self) {
+        self.0.lock().last_queued_at = Instant::now();
+    }
+
+    fn get_idle_duration(&self) -> Duration {
+        let work = self.0.lock();
+        work.last_progress_at.max(work.last_queued_at).elapsed()
+    }
+
+    /// Returns the time of the last step or progress.
+    pub fn get_activity_time(&self) -> Instant {
+        let work = self.0.lock();
+        work.last_step_at.max(work.last_progress_at)
+    }
 }
 
 /// One run of the state machine on this host.
@@ -41,10 +102,10 @@ pub(crate) struct Takeover {
     /// If it is given, only this disk is replayed, no proof is awaited from log servers, and no head is swapped.
     pub(super) salvaged_disk: Option<DiskKey>,
     phase: Mutex<Phase>,
-    /// The furthest phase of any attempt, and the time of the last progress.
-    progress: Mutex<(Phase, Instant)>,
-    /// When records were last read, or their packs stored. That is no `progress`, since each attempt repeats it.
-    pub(super) copied_at: Arc<Mutex<Instant>>,
+    /// Of any attempt.
+    furthest_phase: Mutex<Phase>,
+    pub(super) work: Arc<WorkMeter>,
+    pub(super) role: watch::Sender<Role>,
     stall_cause: watch::Sender<Weak<EngineError>>,
     pub(super) disks: DiskUpdates,
     /// The disks whose records lack a key. Rule `ReportMissingKey`.
@@ -62,8 +123,9 @@ impl Takeover {
             is_required: AtomicBool::new(false),
             has_large_index: AtomicBool::new(false),
             phase: Mutex::new(Phase::Sealing),
-            progress: Mutex::new((Phase::Sealing, Instant::now())),
-            copied_at: Arc::new(Mutex::new(Instant::now())),
+            furthest_phase: Mutex::new(Phase::Sealing),
+            work: Arc::default(),
+            role: watch::Sender::new(Role::Follower),
             stall_cause: watch::Sender::default(),
             disks: DiskUpdates::default(),
             key_failures: Mutex::default(),
@@ -73,9 +135,10 @@ impl Takeover {
 
     pub(super) fn set_phase(&self, phase: Phase) {
         *self.phase.lock() = phase;
-        let mut progress = self.progress.lock();
-        if phase > progress.0 {
-            *progress = (phase, Instant::now());
+        let mut furthest_phase = self.furthest_phase.lock();
+        if phase > *furthest_phase {
+            *furthest_phase = phase;
+            self.record_progress();
         }
     }
 
@@ -102,16 +165,20 @@ impl Takeover {
     }
 
     pub(super) fn record_progress(&self) {
-        self.progress.lock().1 = Instant::now();
+        self.work.0.lock().last_progress_at = Instant::now();
     }
 
-    pub(super) fn get_progress_time(&self) -> Instant {
-        self.progress.lock().1
+    pub(super) fn set_role(&self, role: Role) {
+        self.role.send_if_modified(|current| std::mem::replace(current, role) != role);
+    }
+
+    pub(super) fn is_active_claimant(&self) -> bool {
+        *self.role.borrow() == Role::Claimant && !self.is_stalled()
     }
 
     /// Slowness is no `stall_cause`, which would justify discarding the log.
     pub(super) fn is_stalled(&self) -> bool {
-        self.get_stall_cause().is_some() || self.get_progress_time().elapsed() >= PROGRESS_TIMEOUT
+        self.get_stall_cause().is_some() || self.work.get_idle_duration() >= PROGRESS_TIMEOUT
     }
 
     pub(super) fn describe_claim(&self, config: &EngineConfig, own_log_id: Option<LogId>) -> Claim {

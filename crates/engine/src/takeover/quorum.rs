@@ -90,14 +90,16 @@ impl<'a> ZonalRecovery<'a> {
     /// to a later recoverer.
     pub async fn publish_ends(&self) -> Result<()> {
         let descriptors = &self.recoverer.descriptors;
-        let mut stored = descriptors.read_descriptor(Class::Control, self.log_id).await?;
+        let mut stored = descriptors.read_descriptor(Class::Recovery, self.log_id).await?;
         while stored.descriptor.state == LogState::Sealing {
             let mut groups = stored.descriptor.lane_groups.clone();
             groups.iter_mut().zip(&*self.groups.lock()).for_each(|(group, seen)| raise_ends(group, &seen.ends));
             if groups == stored.descriptor.lane_groups {
                 break;
             }
-            match descriptors.swap_descriptor(Class::Control, &stored, publish_ends(&stored.descriptor, groups)).await?
+            match descriptors
+                .swap_descriptor(Class::Recovery, &stored, publish_ends(&stored.descriptor, groups))
+                .await?
             {
                 DescriptorWrite::Written(_) => break,
                 DescriptorWrite::Conflict(current) => stored = current,

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use wakedisk_format::{AttachmentId, BlockMask, Head, LogDescriptor, LogId, ManifestRef};
 use wakedisk_store::{Class, Requester};
 
@@ -18,6 +18,9 @@ use crate::protocol::head::is_held_by;
 use crate::util::request_scope::wait_for_request_end;
 
 pub(super) const POLL_DELAY: Duration = Duration::from_millis(100);
+/// The delay between the polls of a head grows to the time waited divided by this.
+const POLL_DELAY_DIVISOR: u32 = 8;
+const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 
 /// What to do about a disk whose records cannot be read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -134,14 +137,14 @@ impl Recoverer {
             Ok(Release::LogRecovered(log)) if log.is_evicted(stored.head.attachment_id) => Ok(None),
             Ok(Release::LogRecovered(_)) => {
                 *recovered_log = stored.head.holder.map(|holder| holder.log_id);
-                self.heads.read_existing_head(Class::Control.into(), &stored.key).await.map(Some)
+                self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await.map(Some)
             }
         }
     }
 
     /// Only the head counts: another host may have released the disk, and deleted the slots, meanwhile.
     async fn check_repair(&self, stored: &StoredHead, log_id: LogId, result: Result<LogDescriptor>) -> Result<Release> {
-        let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
+        let current = self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await?;
         if !is_held_by(&current.head, log_id) {
             return Ok(Release::HeadChanged(current.into()));
         } else if result?.is_head_outdated(&current.head) {
@@ -154,7 +157,7 @@ impl Recoverer {
 
     /// Rule `HoldUnlistedDisks`. No repair is tried: the clean-up may have deleted last slots, which no end covers.
     async fn recheck_unlisted_head(&self, stored: &StoredHead, log_id: LogId) -> Result<Release> {
-        let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
+        let current = self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await?;
         if is_held_by(&current.head, log_id) {
             return Err(EngineError::from_unlisted_head(&stored.key.name, log_id));
         }
@@ -168,7 +171,7 @@ impl Recoverer {
         log_id: LogId,
         descriptor: LogDescriptor,
     ) -> Result<Release> {
-        let current = self.heads.read_existing_head(Class::Control.into(), &stored.key).await?;
+        let current = self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await?;
         if !is_held_by(&current.head, log_id) {
             Ok(Release::HeadChanged(current.into()))
         } else if descriptor.is_head_outdated(&current.head) {
@@ -180,9 +183,10 @@ impl Recoverer {
 
     /// A sealed host that is still alive releases the disk long before a takeover would. The polls are not hedged.
     pub(super) async fn poll_head(&self, stored: &StoredHead, log_id: LogId) -> StoredHead {
+        let started_at = Instant::now();
         let _permit = self.recoveries.polling_wakes.acquire().await;
         loop {
-            sleep(POLL_DELAY).await;
+            sleep((started_at.elapsed() / POLL_DELAY_DIVISOR).clamp(POLL_DELAY, MAX_POLL_DELAY)).await;
             match self.heads.read_existing_head(Class::Heartbeat.into(), &stored.key).await {
                 Ok(current) if !is_held_by(&current.head, log_id) => return current,
                 _ => {}

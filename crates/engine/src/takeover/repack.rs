@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 use wakedisk_format::{
-    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackId, Record, RecordDecoder, RecordId, SectionCipher,
+    ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackBuilder, PackId, Record, RecordDecoder, RecordId,
+    SectionCipher,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -168,8 +168,8 @@ impl<'a> Repacker<'a> {
         let read_permits = &Semaphore::new(get_max_slot_read_count(&self.recoverer.memory));
         let reads = locations.into_iter().map(|locations| async move {
             let _permit = read_permits.acquire().await;
-            let encoded = self.read_records(Class::Control.into(), &locations).await;
-            *self.uploads.copied_at.lock() = Instant::now();
+            let encoded = self.read_records(Class::Recovery.into(), &locations).await;
+            self.uploads.work.record_step();
             // Records of a missing slot fail verification later, like damaged ones.
             encoded.unwrap_or_else(|_| vec![Bytes::new(); locations.len()])
         });
@@ -233,10 +233,15 @@ impl<'a> Repacker<'a> {
         let ids = std::iter::repeat_with(|| allocate_pack(self.recoverer, disk_id, epoch));
         // A repeated encoding must give the same bytes, so the group keeps its key and salt.
         let cipher = self.keys.get_keys(disk_id)?.create_cipher(&*self.recoverer.environment);
-        let (repacked, result_reservation, encoded) = self.encode_group(records, reservation, &cipher, ids).await?;
-        if encoded.packs.is_empty() {
+        let (repacked, mut builders, mut reservation) = self.encode_group(records, reservation, &cipher, ids).await?;
+        let result_reservation = reservation.split_off(compute_result_size(&repacked));
+        if let Some(open_packs) = self.uploads.open_packs.as_ref().filter(|_| builders.len() == 1) {
+            builders = Vec::from_iter(open_packs.try_insert(self.recoverer, builders.remove(0)));
+        }
+        if builders.is_empty() {
             return Ok((repacked, result_reservation));
         }
+        let encoded = EncodedPacks::new(builders, reservation);
         let records = Vec::from_iter(logged.into_iter().cloned());
         let (recoverer, sources, keys) = (self.recoverer.clone(), self.sources.clone(), self.keys.clone());
         let failure = self.uploads.get_disk_failure(disk_id);
@@ -258,19 +263,20 @@ impl<'a> Repacker<'a> {
         let records = self.read_batch(records.iter().collect()).await;
         let size = records.iter().map(|encoded| estimate_decoding_size(&encoded.bytes)).sum();
         let reservation = self.recoverer.memory.reserve(MemoryPool::DecodedRecords, size).await;
-        Ok(self.encode_group(records, reservation, cipher, ids.into_iter()).await?.2)
+        let (_, builders, reservation) = self.encode_group(records, reservation, cipher, ids.into_iter()).await?;
+        Ok(EncodedPacks::new(builders, reservation))
     }
 
-    /// Returns the group's change sets with their part of `reservation`, and its packs, which take their ids from `ids`.
+    /// Returns the group's change sets, its packs, which take their ids from `ids`, and what both need of `reservation`.
     async fn encode_group(
         self,
         mut records: Vec<EncodedRecord<'a>>,
         mut reservation: Reservation,
         cipher: &Option<SectionCipher>,
         ids: impl Iterator<Item = PackId>,
-    ) -> Result<(RepackedRecords, Reservation, EncodedPacks)> {
+    ) -> Result<(RepackedRecords, Vec<PackBuilder>, Reservation)> {
         let (recoverer, disk_id) = (self.recoverer, records[0].record.id.disk_id);
-        let requester = Requester { class: Class::Control, owner: disk_id.into() };
+        let requester = Requester { class: Class::Recovery, owner: disk_id.into() };
         let keys = self.keys.get_keys(disk_id)?;
         let (blocks, outlines) = loop {
             let job_keys = keys.clone();
@@ -302,11 +308,9 @@ impl<'a> Repacker<'a> {
         let stored = blocks.with_stored_blocks(fragments.into_iter().flatten());
         drop(blocks);
         let repacked = outlines.into_iter().map(|outline| (outline.id, outline.locate_blocks(&stored))).collect();
-        let packs = Vec::from_iter(builders.into_iter().map(|builder| (builder.id(), builder.into_bytes())));
         tracing::trace!(log = %self.sources.log_id, %disk_id, "encoded a group of records");
-        let result_size = compute_result_size(&repacked);
-        reservation.resize(packs.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>() + result_size);
-        Ok((repacked, reservation.split_off(result_size), EncodedPacks { packs, _reservation: reservation }))
+        reservation.resize(builders.iter().map(PackBuilder::get_size).sum::<u64>() + compute_result_size(&repacked));
+        Ok((repacked, builders, reservation))
     }
 
     pub async fn read_intact_copy(self, requester: Requester, record: &LoggedRecord) -> Result<Bytes> {

@@ -20,6 +20,7 @@ use super::Recoverer;
 use super::archive::{HeldDisk, archive_disks};
 use super::delegate::{PeerSearch, check_packs, fits_in_one_share, is_repacked, repack_records};
 use super::index::LogIndex;
+use super::open_packs::OpenPacks;
 use super::outline::{DiskOutline, get_epoch};
 use super::progress::{Phase, Takeover};
 use super::quorum::Quorum;
@@ -108,7 +109,7 @@ pub(super) async fn replay_log(
             };
             let stored = match early_head.await.and_then(Result::ok).filter(is_usable) {
                 Some(stored) => Ok(stored),
-                None => recoverer.heads.read_existing_head(Class::Control.into(), &key).await,
+                None => recoverer.heads.read_existing_head(Class::Recovery.into(), &key).await,
             };
             if let Some(StoredHead { head, .. }) =
                 stored.as_ref().ok().filter(|stored| is_held_by(&stored.head, log_id))
@@ -120,6 +121,7 @@ pub(super) async fn replay_log(
     };
     let (mut reads, mut disks) = (FuturesUnordered::from_iter(records_by_disk.into_iter().map(read_disk)), Vec::new());
     while let Ok(Some(disk)) = timeout(OTHER_DISKS_TIMEOUT, reads.next()).await {
+        takeover.work.record_step();
         disks.push(disk);
     }
     disks.sort_unstable_by(|left, right| left.key.cmp(&right.key));
@@ -145,7 +147,8 @@ pub(super) async fn replay_log(
     let (urgent, others): (Vec<_>, Vec<_>) = disks.into_iter().partition(|disk| replay.is_urgent(disk));
     let urgent_record = urgent.iter().find_map(|disk| replay.iter_needed_records(disk).next());
     replay.uploads = PackUploads::new(urgent_record.map(|record| record.id.disk_id));
-    replay.uploads.copied_at = takeover.copied_at.clone();
+    replay.uploads.work = takeover.work.clone();
+    replay.uploads.open_packs = Some(OpenPacks::default());
     let replay = &replay;
     let groups = stream::iter([urgent, others]).chain(reads.map(|late_disk| vec![late_disk]));
     let releases = groups.map(|disks| async move { replay.release_group(&disks).await });
@@ -278,7 +281,7 @@ impl Replay<'_> {
     /// Releases the awaited disks other than `known_disks`, if the log is slow to become `Recovered`.
     async fn release_idle_disks(&self, mut known_disks: BTreeSet<DiskKey>) -> ! {
         let release = |key: DiskKey| async move {
-            let stored = self.recoverer.heads.read_existing_head(Class::Control.into(), &key).await;
+            let stored = self.recoverer.heads.read_existing_head(Class::Recovery.into(), &key).await;
             let disk = LoggedDisk { key, stored, records: DiskRecords::new(), outline: None };
             self.release_disk(&disk, &ChangesByRecord::default()).await
         };
@@ -307,7 +310,7 @@ impl Replay<'_> {
     /// with a checkpoint, and acknowledge later records that this recovery has discarded.
     async fn release_disk(&self, disk: &LoggedDisk, repacked: &ChangesByRecord) -> Result<()> {
         let mut stored = disk.stored.clone()?;
-        let requester = Requester { class: Class::Control, owner: stored.head.id.into() };
+        let requester = Requester { class: Class::Recovery, owner: stored.head.id.into() };
         while is_held_by(&stored.head, self.log_id) {
             let mut head = self.table.advance_head(&stored.head);
             let store_run = async {
@@ -441,17 +444,23 @@ impl Replay<'_> {
         }
         let (task_recoverer, disk_id, epoch) = (recoverer.clone(), head.id, head.epoch);
         let (runs, urgency) = (head.manifest.runs.clone(), self.uploads.get_urgency_guard(disk_id));
+        let open_pack =
+            self.uploads.open_packs.as_ref().and_then(|packs| packs.take_pack(DiskEpoch { disk_id, epoch }));
         // One thread would take longer to send the requests of all disks than the store takes to answer them.
         let store_run = async move {
             let allocate_pack = || allocate_pack(&task_recoverer, disk_id, epoch);
             let writer = PackWriter { packs: &task_recoverer.packs, requester, is_cached: true };
-            let mut sink = PackSink::new(writer, &allocate_pack);
+            let (mut sink, _guard) = match open_pack {
+                Some((builder, guard)) => (PackSink::with_builder(writer, &allocate_pack, builder), Some(guard)),
+                None => (PackSink::new(writer, &allocate_pack), None),
+            };
             let runs = append_run(&mut sink, &runs, changes.into()).await;
             drop(urgency);
             sink.finish().await;
             runs
         };
         let runs = recoverer.supervisor.run_in_task("takeover run", store_run).await;
+        self.takeover.work.record_step();
         let manifest = ManifestRef { runs, history: head.manifest.history };
         Ok((generation, manifest))
     }

@@ -14,6 +14,7 @@ use wakedisk_store::{Class, Direction, Environment};
 
 use super::Recoverer;
 use super::index::LogIndex;
+use super::progress::Takeover;
 use crate::bucket::{HeaderPermit, IndexedCommit, SlotId, SlotStore};
 use crate::error::{EngineError, Result};
 
@@ -79,13 +80,13 @@ impl Recoverer {
                 let listed_at = &Mutex::new(Duration::ZERO);
                 let start_listing = || {
                     let slots = slots.clone();
-                    async move { slots.list_lane_sizes(Class::Control, log_id, lane, floor).await }
+                    async move { slots.list_lane_sizes(Class::Recovery, log_id, lane, floor).await }
                 };
                 let list = || {
                     race_copies(&*environment, copy_count, start_listing)
                         .inspect(|_| *listed_at.lock() = environment.get_boot_time())
                 };
-                let last_slot = slots.confirm_lane_listing(Class::Control, log_id, lane, floor, list).await.pop();
+                let last_slot = slots.confirm_lane_listing(Class::Recovery, log_id, lane, floor, list).await.pop();
                 // Rule `CheckMainEnds`: a published slot is read even if it is not listed, and no seal takes its place.
                 let last_slot = last_slot.max((end > floor).then(|| (end - 1, u64::MAX)));
                 LaneListing { lane, floor, end, last_slot, listed_at: *listed_at.lock() }
@@ -124,11 +125,12 @@ impl Recoverer {
     /// The seal is sent `copy_count` times.
     pub(super) async fn seal_lane(
         &self,
-        log_id: LogId,
+        takeover: &Takeover,
         LaneListing { lane, floor, end, last_slot, listed_at }: LaneListing,
         index: &Mutex<LogIndex>,
         copy_count: usize,
     ) -> Result<SealedLane> {
+        let log_id = takeover.log_id;
         let (listed_end, last_commit_at) = (last_slot.map_or(floor, |(slot, _)| slot + 1), &Mutex::new(listed_at));
         let read_slot = |id: SlotId| async move {
             if id.slot >= listed_end {
@@ -137,6 +139,7 @@ impl Recoverer {
             let Some((commit, _permit)) = self.index_slot(&self.slots, log_id, id, index).await? else {
                 return Ok(Some(true));
             };
+            takeover.work.record_step();
             index.lock().insert_copies(commit.copies);
             index.lock().raise_main_ends(&commit.ends);
             index.lock().raise_group_ends(commit.group_ends);

@@ -43,7 +43,7 @@ impl BucketSource {
 #[async_trait]
 impl LogSource for BucketSource {
     async fn list_copies(&self, slot: SlotId) -> Result<Vec<StoredRecord>> {
-        let commit = self.monitor_read(self.slots.index_slot(Class::Control, self.log_id, slot)).await?;
+        let commit = self.monitor_read(self.slots.index_slot(Class::Recovery, self.log_id, slot)).await?;
         let mut copies = commit.ok_or_else(|| EngineError::from_missing_object(&slot.format_key(self.log_id)))?.copies;
         copies.iter_mut().for_each(|copy| copy.location.source = self.id);
         Ok(copies)

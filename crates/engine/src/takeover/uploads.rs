@@ -11,12 +11,14 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wakedisk_format::{BLOCK_SIZE, DiskId, PackId, PackPosition, keys};
+use wakedisk_format::{BLOCK_SIZE, DiskId, PackBuilder, PackId, PackPosition, keys};
 use wakedisk_store::{Class, Failure, Method, Requester};
 
 use super::Recoverer;
+use super::open_packs::OpenPacks;
+use super::progress::WorkMeter;
 use crate::error::{EngineError, Result};
 use crate::packs::writer::{MAX_CONCURRENT_PACKS, PackWriter};
 use crate::tenants::DiskKeys;
@@ -49,8 +51,9 @@ pub(super) struct PackUploads {
     cancellation: CancellationToken,
     /// The disk that is released before the others, with a token that is cancelled once all its uploads have begun.
     urgent_disk: Option<(DiskId, CancellationToken)>,
-    /// When records were last read, or their packs stored.
-    pub copied_at: Arc<Mutex<Instant>>,
+    pub work: Arc<WorkMeter>,
+    /// `None` unless this host writes the runs.
+    pub open_packs: Option<OpenPacks>,
 }
 
 impl PackUploads {
@@ -60,7 +63,8 @@ impl PackUploads {
             failures: Mutex::default(),
             cancellation: CancellationToken::new(),
             urgent_disk: urgent_disk_id.map(|id| (id, CancellationToken::new())),
-            copied_at: Arc::new(Mutex::new(Instant::now())),
+            work: Arc::default(),
+            open_packs: None,
         }
     }
 
@@ -90,11 +94,11 @@ impl PackUploads {
     ) {
         let (result, cancellation) = (Arc::new(SetOnce::new()), self.cancellation.clone());
         self.results.lock().entry(disk_id).or_default().push(result.clone());
-        let copied_at = self.copied_at.clone();
+        let work = self.work.clone();
         recoverer.supervisor.spawn_task("takeover upload", async move {
             if let Some(upload_result) = cancellation.run_until_cancelled(upload).await {
                 tracing::trace!(%disk_id, "stored the packs of a group");
-                *copied_at.lock() = Instant::now();
+                work.record_step();
                 drop(result.set(upload_result));
             }
         });
@@ -118,8 +122,14 @@ impl Drop for PackUploads {
 
 /// The packs of one group of records, with their memory.
 pub(super) struct EncodedPacks {
-    pub packs: Vec<(PackId, Bytes)>,
-    pub _reservation: Reservation,
+    packs: Vec<(PackId, Bytes)>,
+    _reservation: Reservation,
+}
+
+impl EncodedPacks {
+    pub fn new(builders: Vec<PackBuilder>, _reservation: Reservation) -> Self {
+        Self { packs: builders.into_iter().map(|builder| (builder.id(), builder.into_bytes())).collect(), _reservation }
+    }
 }
 
 /// Uploads `encoded`, which is not empty. While the store fails the disk's packs and other records wait for memory, they
@@ -132,7 +142,7 @@ pub(super) async fn upload_packs<F: Future<Output = Result<EncodedPacks>>>(
 ) -> Result<()> {
     let ids = Vec::from_iter(encoded.packs.iter().map(|(id, _)| *id));
     let (disk_id, epoch) = (ids[0].disk_id, ids[0].position.epoch);
-    let requester = Requester { class: Class::Control, owner: disk_id.into() };
+    let requester = Requester { class: Class::Recovery, owner: disk_id.into() };
     let (writer, mut delay) = (PackWriter { packs: &recoverer.packs, requester, is_cached: false }, Duration::ZERO);
     // Nothing refers to this pack, so GC deletes it. It is too small to wait for the upload window.
     let upload_probe = || {
@@ -197,7 +207,7 @@ async fn wait_for_blocking_failure(recoverer: &Recoverer, has_failure: impl Fn()
 /// Returns once `upload_probe` times out. It is called after PUTs have failed while the pool of decoded records is exhausted:
 /// the retry of a PUT that hung waits for the upload window behind all others, so its failure becomes persistent only late.
 async fn wait_for_probe_timeout<F: Future>(recoverer: &Recoverer, upload_probe: impl Fn() -> F) {
-    let error_count = &recoverer.slots.get_store().get_counters(Class::Control, Method::Put).error_count;
+    let error_count = &recoverer.slots.get_store().get_counters(Class::Recovery, Method::Put).error_count;
     loop {
         let previous_count = error_count.load(Relaxed);
         sleep(PROBE_TIMEOUT).await;

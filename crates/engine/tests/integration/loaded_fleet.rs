@@ -42,6 +42,8 @@ pub struct Conditions {
     pub profile: NetworkProfile,
     /// Writes per second for all hosts, as in `dev-store`: each deleted key counts, and the burst is one second.
     pub write_rate: Option<f64>,
+    /// GETs and LISTs per second for all hosts.
+    pub read_rate: Option<f64>,
     /// The fraction of requests that get 503 regardless of `write_rate`.
     pub throttled_fraction: f64,
     /// The fraction of requests that have no effect and no response.
@@ -52,20 +54,34 @@ pub struct Conditions {
     pub slow_shard_latency: Duration,
 }
 
-struct WriteLimit {
-    conditions: Conditions,
+struct RateLimit {
     balance: f64,
     refilled_at: Instant,
 }
 
-impl WriteLimit {
-    fn admit_write(&mut self, key_count: usize) -> bool {
-        let Some(rate) = self.conditions.write_rate else { return true };
+impl RateLimit {
+    fn admit_request(&mut self, rate: Option<f64>, cost: usize) -> bool {
+        let Some(rate) = rate else { return true };
         self.balance = rate.min(self.balance + self.refilled_at.elapsed().as_secs_f64() * rate);
         self.refilled_at = Instant::now();
         let is_admitted = self.balance >= 1.0;
-        self.balance -= if is_admitted { key_count as f64 } else { 0.0 };
+        self.balance -= if is_admitted { cost as f64 } else { 0.0 };
         is_admitted
+    }
+}
+
+struct StoreLimits {
+    conditions: Conditions,
+    writes: RateLimit,
+    reads: RateLimit,
+}
+
+impl StoreLimits {
+    fn admit_request(&mut self, written_key_count: usize) -> bool {
+        match written_key_count {
+            0 => self.reads.admit_request(self.conditions.read_rate, 1),
+            _ => self.writes.admit_request(self.conditions.write_rate, written_key_count),
+        }
     }
 }
 
@@ -95,7 +111,7 @@ struct LimitedBackend {
     network: Network,
     random: Random,
     sent_slot_keys: Mutex<BTreeSet<String>>,
-    limit: Arc<Mutex<WriteLimit>>,
+    limit: Arc<Mutex<StoreLimits>>,
     activity: Arc<Mutex<Activity>>,
 }
 
@@ -116,8 +132,8 @@ impl LimitedBackend {
         let request_delay = latency.saturating_mul_f64(self.random.draw(0.0..1.0));
         let response = sleep(latency);
         sleep(request_delay).await;
-        let is_admitted = !self.random.draw_bool(conditions.throttled_fraction)
-            && (written_key_count == 0 || self.limit.lock().admit_write(written_key_count));
+        let is_admitted =
+            !self.random.draw_bool(conditions.throttled_fraction) && self.limit.lock().admit_request(written_key_count);
         self.activity.lock().throttled_count += usize::from(!is_admitted);
         let result = if is_admitted { request.await } else { Err(StoreError::Throttled) };
         response.await;
@@ -188,15 +204,15 @@ pub struct LoadedFleet {
     pub seed: u64,
     pub cluster: Cluster,
     pub hosts: Vec<Host>,
-    limit: Arc<Mutex<WriteLimit>>,
+    limit: Arc<Mutex<StoreLimits>>,
     activities: Vec<Arc<Mutex<Activity>>>,
     loads: Vec<JoinHandle<()>>,
 }
 
 impl LoadedFleet {
     pub fn new() -> Self {
-        let limit = WriteLimit { conditions: Conditions::default(), balance: 0.0, refilled_at: Instant::now() };
-        let limit = Arc::new(Mutex::new(limit));
+        let [writes, reads] = [(); 2].map(|()| RateLimit { balance: 0.0, refilled_at: Instant::now() });
+        let limit = Arc::new(Mutex::new(StoreLimits { conditions: Conditions::default(), writes, reads }));
         Self {
             seed: get_seed(),
             cluster: Cluster::default(),
@@ -213,12 +229,16 @@ impl LoadedFleet {
 
     /// Charges the write limit for another client's bulk delete of `key_count` keys.
     pub fn consume_writes(&self, key_count: usize) {
-        self.limit.lock().balance -= key_count as f64;
+        self.limit.lock().writes.balance -= key_count as f64;
     }
 
-    pub async fn add_loaded_host(&mut self) {
-        let (index, activity) =
-            (self.seed * MAX_HOST_COUNT + self.hosts.len() as u64, Arc::<Mutex<Activity>>::default());
+    /// Starts a host without a load. `index` selects its latencies.
+    pub async fn start_host(
+        &self,
+        index: u64,
+        configure: impl FnOnce(&mut EngineConfig),
+    ) -> (Host, Arc<Mutex<Activity>>) {
+        let activity = Arc::<Mutex<Activity>>::default();
         let wrap_connection = |connection: Arc<Connection>| -> Arc<dyn Backend> {
             connection.set_latency(0..1);
             let (random, limit) = (Random::new(2 * index), self.limit.clone());
@@ -231,7 +251,12 @@ impl LoadedFleet {
                 activity: activity.clone(),
             })
         };
-        let host = self.cluster.start_host_with_backend(wrap_connection, scale_config).await;
+        (self.cluster.start_host_with_backend(wrap_connection, configure).await, activity)
+    }
+
+    pub async fn add_loaded_host(&mut self) {
+        let index = self.seed * MAX_HOST_COUNT + self.hosts.len() as u64;
+        let (host, activity) = self.start_host(index, scale_config).await;
         let create_disk = async |number| host.create_awake_disk(&format!("disk-{index}-{number}")).await;
         let disks = join_all((0..DISKS_PER_HOST).map(create_disk)).await;
         self.loads.push(tokio::spawn(generate_flushes(disks, Random::new(2 * index + 1), activity.clone())));

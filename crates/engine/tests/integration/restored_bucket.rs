@@ -509,6 +509,24 @@ async fn heartbeats_validate_the_truncation_of_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_is_truncated_while_every_request_takes_longer_than_a_validation_lasts() {
+    for latency in [2900..3100, 3000..4500, 6000..7000] {
+        let cluster = Cluster::default();
+        let host = start_isolated_host(&cluster).await;
+        let (disk, mut image) = (host.create_awake_disk("disk").await, Image::default());
+        host.connection.set_latency(latency.clone());
+        for block in 0..20 {
+            image.write_blocks(&disk, [block]).await;
+            disk.flush().await.unwrap();
+        }
+        sleep_seconds(300).await;
+        assert_eq!(cluster.count_objects("logs/"), 1, "latency={latency:?}");
+        host.process.crash();
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reports_reads_that_are_too_slow_for_a_validation() {
     let cluster = Cluster::default();
     let host = start_isolated_host(&cluster).await;

@@ -275,7 +275,7 @@ impl Checkpointer {
                 };
             let Some(conflicting) = conflicting else { return Ok(self.stored.clone()) };
             // The edits of GC, which have another class, may be repeated.
-            may_have_landed |= class == Class::Control && conflicting.may_follow_own_swap;
+            may_have_landed |= class.is_operation() && conflicting.may_follow_own_swap;
             self.reattach_disk(conflicting).await?;
         }
     }

@@ -46,7 +46,7 @@ async fn poll_head(heads: &HeadStore, stored: &StoredHead, changed: &mut Option<
 impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
     pub(super) async fn leave_sealed_log(&mut self, old_log: &Log) -> Result<()> {
-        let requester = self.disk.get_requester(Class::Control);
+        let requester = self.disk.get_requester(Class::Recovery);
         let (is_evicted, current) = futures::join!(
             old_log.is_evicted(self.disk.attachment_id),
             self.services.heads.read_existing_head(requester, &self.disk.key)
@@ -127,7 +127,7 @@ impl Checkpointer {
         checkpoint: &UploadedCheckpoint,
         mut current: StoredHead,
     ) -> Result<bool> {
-        let (requester, attachment) = (self.disk.get_requester(Class::Control), Attachment::from(&self.stored.head));
+        let (requester, attachment) = (self.disk.get_requester(Class::Recovery), Attachment::from(&self.stored.head));
         while self.can_repeat_checkpoint(&current, checkpoint.generation) {
             // The head shows the takeover, perhaps before a commit or heartbeat has failed.
             let old_log = self.disk.state.lock().log.clone();
@@ -154,7 +154,7 @@ impl Checkpointer {
     pub(super) async fn reattach_disk(&mut self, current: StoredHead) -> Result<()> {
         // The checkpoint that ends the guest's stall needs the recoverer's run.
         let (services, manifest) = (self.services.clone(), Manifest::new(current.head.manifest.clone()));
-        let requester = self.disk.get_requester(Class::Control);
+        let requester = self.disk.get_requester(Class::Recovery);
         self.services
             .supervisor
             .spawn_task("disk", async move { drop(manifest.load_directories(&services.packs.pages, requester).await) });
@@ -196,7 +196,7 @@ impl Checkpointer {
 
     /// Returns the log that the head now names, or `None` if the disk is no longer this host's to take back.
     async fn reclaim_head(&mut self, mut current: StoredHead) -> Result<Option<Arc<Log>>> {
-        let (services, requester) = (&self.services, self.disk.get_requester(Class::Control));
+        let (services, requester) = (&self.services, self.disk.get_requester(Class::Recovery));
         let mut recovered_log = None;
         let attachment = Attachment::from(&self.stored.head);
         loop {
@@ -238,7 +238,7 @@ impl Checkpointer {
             return Ok(true);
         }
         let current =
-            self.services.heads.read_existing_head(self.disk.get_requester(Class::Control), &self.disk.key).await?;
+            self.services.heads.read_existing_head(self.disk.get_requester(Class::Recovery), &self.disk.key).await?;
         if current.etag == self.stored.etag {
             return Ok(false);
         }

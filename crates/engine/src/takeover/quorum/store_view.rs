@@ -54,7 +54,7 @@ impl StoreView {
         index: &Mutex<LogIndex>,
         record_progress: impl Fn(),
     ) -> Result<Self> {
-        let marker = log_store.read_marker(Class::Control, log_id, group.number).await;
+        let marker = log_store.read_marker(Class::Recovery, log_id, group.number).await;
         let member = match marker.map(|member| member.unwrap_or(store_index)) {
             Ok(member) if group.iter_members().any(|other| other == member) => Ok(member),
             Ok(other) => Err(format!("it is log store {other}, which is not in the lane group")),
@@ -98,9 +98,9 @@ impl StoreView {
             let is_own = member.as_ref().is_ok_and(|member| group_lane.is_stored_in(*member));
             let GroupLane { number: lane, slots: known_slots, .. } = group_lane;
             let list_lane = || {
-                slots.list_lane_sizes(Class::Control, log_id, lane, known_slots.start).inspect(|_| record_progress())
+                slots.list_lane_sizes(Class::Recovery, log_id, lane, known_slots.start).inspect(|_| record_progress())
             };
-            let listing = slots.confirm_lane_listing(Class::Control, log_id, lane, known_slots.start, list_lane);
+            let listing = slots.confirm_lane_listing(Class::Recovery, log_id, lane, known_slots.start, list_lane);
             let listed = listing.await;
             record_progress();
             if is_own {
@@ -157,12 +157,12 @@ impl StoreView {
     pub async fn check_slots(&self, log_id: LogId) -> Result<(), Change> {
         let slots = &self.log_store.slots;
         let list_lane = async |GroupLane { number: lane, slots: known_slots, .. }| {
-            let listed = slots.list_lane(Class::Control, log_id, lane, known_slots.start).await;
+            let listed = slots.list_lane(Class::Recovery, log_id, lane, known_slots.start).await;
             Vec::from_iter(listed.into_iter().map(|slot| SlotId { lane, slot }))
         };
         let seals =
             Vec::from_iter(self.slots.iter().filter(|(_, content)| **content == SlotContent::Seal).map(|(id, _)| *id));
-        let has_seal = async |id| matches!(slots.index_slot(Class::Control, log_id, id).await, Ok(None));
+        let has_seal = async |id| matches!(slots.index_slot(Class::Recovery, log_id, id).await, Ok(None));
         let (listed, seals) =
             futures::join!(join_all(self.group.iter_lanes().map(list_lane)), join_all(seals.into_iter().map(has_seal)));
         self.check_marker(log_id).await?;
@@ -174,7 +174,7 @@ impl StoreView {
         let unreadable = listed
             .iter()
             .filter(|id| matches!(self.slots.get(id), Some(SlotContent::Missing | SlotContent::Damaged(_))));
-        let rereads = join_all(unreadable.map(|id| slots.index_slot(Class::Control, log_id, *id))).await;
+        let rereads = join_all(unreadable.map(|id| slots.index_slot(Class::Recovery, log_id, *id))).await;
         let is_unchanged = rereads.iter().all(Result::is_err)
             && listed.iter().all(|id| self.slots.contains_key(id))
             && self.slots.iter().all(|(id, content)| *content != SlotContent::Records || listed.contains(id));

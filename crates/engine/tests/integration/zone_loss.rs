@@ -1,0 +1,177 @@
+//! The recovery of lost hosts on a store that is overloaded, or by many hosts at once. All times are simulated.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use wakedisk_block::BlockDevice;
+use wakedisk_engine::{Engine, EngineConfig, WakeMode};
+use wakedisk_format::keys;
+use wakedisk_test_support::{Fault, Method};
+
+use crate::fixture::{Cluster, Host, Image, generate_block, parse_name, sleep_seconds};
+use crate::loaded_fleet::{Conditions, LoadedFleet};
+
+/// A host's share of the standard store's limits in a fleet of 125.
+const WRITE_RATE_PER_HOST: f64 = 112.0;
+const READ_RATE_PER_HOST: f64 = 176.0;
+/// Starts at this interval need about twice a host's share.
+const START_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the names and the content of `disk_count` disks, each with one record in the log of `host`, which has crashed.
+async fn crash_with_disks(host: &Host, prefix: &str, disk_count: usize) -> Vec<(String, Image)> {
+    let names = Vec::from_iter((0..disk_count).map(|index| format!("{prefix}-{index}")));
+    let disks = join_all(names.iter().map(|name| host.create_awake_disk(name))).await;
+    let write_disk = async |disk: &Arc<_>| {
+        let mut image = Image::default();
+        image.write_blocks(disk, [0]).await;
+        disk.flush().await.unwrap();
+        image
+    };
+    let images = join_all(disks.iter().map(write_disk)).await;
+    host.process.crash();
+    names.into_iter().zip(images).collect()
+}
+
+/// Wakes `disks` by force, all at once and on each of `hosts` in turn, and checks their content.
+async fn wake_on_all_hosts(hosts: &[Host], disks: &[(String, Image)]) {
+    let wake_disk = async |(host, (name, image)): (&Host, &(String, Image))| {
+        let disk = host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap();
+        assert!(disk.read(0, image.get_block(0).len()).await.unwrap() == image.get_block(0), "name={name}");
+    };
+    let wakes = join_all(hosts.iter().cycle().zip(disks).map(wake_disk));
+    timeout(Duration::from_secs(60), wakes).await.expect("the recovery has not finished");
+}
+
+async fn run_sandbox(engine: Arc<Engine>, name: String) {
+    let name = parse_name(&name);
+    engine.create_fork(&name, &parse_name("base"), &parse_name("snapshot")).await.unwrap();
+    let disk = engine.wake_disk(&name, WakeMode::Normal).await.unwrap();
+    disk.write(0, generate_block(1)).await.unwrap();
+    engine.sleep_disk(&name).await.unwrap();
+    engine.delete_disk(&name).await.unwrap();
+}
+
+/// Starts a sandbox on `host` after each `START_INTERVAL`, and counts those that end in `finished_count`.
+fn start_sandboxes(host: &Host, prefix: String, finished_count: Arc<AtomicUsize>) {
+    let (engine, process) = (host.engine.clone(), host.process.clone());
+    drop(host.process.run(async move {
+        for number in 0_u64.. {
+            sleep(START_INTERVAL).await;
+            let (sandbox, finished_count) =
+                (run_sandbox(engine.clone(), format!("{prefix}-{number}")), finished_count.clone());
+            drop(process.run(async move {
+                sandbox.await;
+                finished_count.fetch_add(1, Relaxed);
+            }));
+        }
+    }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_goes_ahead_of_starts_that_exceed_the_limits_of_the_store() {
+    const SURVIVOR_COUNT: u32 = 4;
+    const DISK_COUNT: usize = 300;
+    let fleet = LoadedFleet::new();
+    let start_host = |index| fleet.start_host(index, |config| config.gc = EngineConfig::default().gc);
+    let (hosts, activities): (Vec<_>, Vec<_>) =
+        join_all((0..SURVIVOR_COUNT.into()).map(start_host)).await.into_iter().unzip();
+    hosts[0].create_filled_disk("base", 1).await;
+    hosts[0].create_snapshot("base", "snapshot").await;
+    let finished_count = Arc::new(AtomicUsize::new(0));
+    for (index, host) in hosts.iter().enumerate() {
+        start_sandboxes(host, format!("sandbox-{index}"), finished_count.clone());
+    }
+    let [write_rate, read_rate] =
+        [WRITE_RATE_PER_HOST, READ_RATE_PER_HOST].map(|rate| Some(rate * f64::from(SURVIVOR_COUNT)));
+    fleet.set_conditions(Conditions { write_rate, read_rate, ..Conditions::default() });
+    sleep_seconds(15).await;
+    // The limits do not apply to this host.
+    let disks = crash_with_disks(&fleet.cluster.start_host().await, "disk", DISK_COUNT).await;
+
+    let count_puts = || activities.iter().map(|activity| activity.lock().put_count).sum::<usize>();
+    let previous_put_count = count_puts();
+    wake_on_all_hosts(&hosts, &disks).await;
+    // The recovery itself needs 4, and the rest includes the starts and the refused requests.
+    let puts_per_disk = (count_puts() - previous_put_count) / DISK_COUNT;
+    assert!(puts_per_disk <= 16, "puts_per_disk={puts_per_disk}");
+    let previous_finished_count = finished_count.load(Relaxed);
+    sleep_seconds(5).await;
+    assert!(finished_count.load(Relaxed) > previous_finished_count, "the starts have not resumed");
+}
+
+/// Returns the hosts that have listed the lanes, and the requests for the descriptor, of a takeover that copies records for
+/// over 20 s while `host_count` hosts each wait for a disk.
+async fn measure_slow_takeover(host_count: usize) -> (usize, usize) {
+    let cluster = Cluster::default();
+    let holder = cluster.start_host().await;
+    let log_id = keys::parse_log_marker_key(&cluster.store.list_keys("hosts/")[0]).unwrap();
+    let (large_disk, mut image) = (holder.create_awake_disk("large").await, Image::default());
+    for first_block in (0..2048).step_by(16) {
+        image.write_blocks(&large_disk, first_block..first_block + 16).await;
+        large_disk.flush().await.unwrap();
+    }
+    let hosts =
+        join_all((0..host_count).map(|_| cluster.start_configured_host(|config| config.memory_limit = 2 << 20)));
+    let hosts = hosts.await;
+    sleep_seconds(5).await;
+    let disks = crash_with_disks(&holder, "disk", host_count).await;
+
+    let descriptor_request_count = Arc::new(AtomicUsize::new(0));
+    let count_listings = |host: &Host| {
+        let (list_count, request_count) = (Arc::new(AtomicUsize::new(0)), descriptor_request_count.clone());
+        let (shared_count, prefix) = (list_count.clone(), keys::format_log_prefix(log_id));
+        host.connection.set_interceptor(move |request| {
+            let is_listing = request.method == Method::List && request.key.starts_with(&prefix);
+            shared_count.fetch_add(is_listing.into(), Relaxed);
+            request_count.fetch_add((request.key == keys::format_descriptor_key(log_id)).into(), Relaxed);
+            let is_pack_put = request.method == Method::Put && request.key.starts_with("packs/");
+            is_pack_put.then_some(Fault::DelayResponse(Duration::from_secs(3)))
+        });
+        list_count
+    };
+    let (list_counts, started_at) = (Vec::from_iter(hosts.iter().map(count_listings)), tokio::time::Instant::now());
+    wake_on_all_hosts(&hosts, &[disks, vec![("large".to_owned(), image)]].concat()).await;
+    assert!(started_at.elapsed() > Duration::from_secs(20), "elapsed={:?}", started_at.elapsed());
+    (list_counts.iter().filter(|count| count.load(Relaxed) > 0).count(), descriptor_request_count.load(Relaxed))
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_of_a_slow_takeover_neither_repeat_it_nor_poll_the_store() {
+    let results = [measure_slow_takeover(16).await, measure_slow_takeover(32).await];
+    assert_eq!(results.map(|(recoverer_count, _)| recoverer_count), [1, 1]);
+    // Each reads the descriptor for its wake, after it has lost the claim, and at the end.
+    let requests_per_host = results[1].1.saturating_sub(results[0].1) / 16;
+    assert!(requests_per_host <= 8, "results={results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_of_a_lost_zone_go_to_different_hosts_although_one_is_fastest() {
+    const HOST_COUNT: usize = 8;
+    let cluster = Cluster::default();
+    let lost_hosts = join_all((0..HOST_COUNT).map(|_| cluster.start_host())).await;
+    let hosts = join_all((0..HOST_COUNT).map(|_| cluster.start_host())).await;
+    hosts[0].connection.set_latency(10..11);
+    let crash_host = async |(index, host)| crash_with_disks(host, &format!("log-{index}"), HOST_COUNT).await;
+    wake_on_all_hosts(&hosts, &join_all(lost_hosts.iter().enumerate().map(crash_host)).await.concat()).await;
+    sleep_seconds(2).await;
+    let recovery_counts = Vec::from_iter(hosts.iter().map(|host| host.get_metric("recoveries")));
+    assert!(recovery_counts.iter().all(|count| *count <= 2.0), "recovery_counts={recovery_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovered_disk_with_few_records_takes_one_pack_one_entry_and_two_swaps() {
+    let cluster = Cluster::default();
+    let disks = crash_with_disks(&cluster.start_host().await, "disk", 10).await;
+    let hosts = [cluster.start_host().await];
+    let requests = hosts[0].record_requests();
+    wake_on_all_hosts(&hosts, &disks).await;
+    let count_puts = |prefix| {
+        requests.lock().iter().filter(|(method, key)| *method == Method::Put && key.starts_with(prefix)).count()
+    };
+    assert_eq!(["packs/", "held/", "heads/"].map(count_puts), [10, 10, 20]);
+    hosts[0].process.crash();
+    cluster.assert_content(&disks[0].0, &disks[0].1).await;
+}
