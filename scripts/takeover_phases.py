@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs `wakedisk bench takeover`, and prints when each phase ended and the CPU time of each process.
+"""Runs a benchmark, and prints when each phase ended and the CPU time of each process.
 
-Usage: takeover_phases.py BINARY [ARGUMENT OF bench takeover]...
+Usage: takeover_phases.py BINARY takeover|crash [ARGUMENT OF THAT BENCHMARK]...
 """
 
 import json
@@ -17,10 +17,10 @@ from pathlib import Path
 
 LOG_FILTER = (
     "info,wakedisk_engine::takeover=trace,wakedisk_engine::lifecycle::wake=trace,"
-    "wakedisk_bench::takeover=trace"
+    "wakedisk_bench::takeover=trace,wakedisk_bench::upgrade=trace"
 )
 START_MESSAGE = "killing the host"
-END_MESSAGE = "the guest has flushed"
+END_MESSAGES = {"takeover": "the guest has flushed", "crash": "host is ready"}
 SAMPLE_INTERVAL_SECONDS = 0.05
 
 # The Unix time, and the CPU seconds of each process by pid.
@@ -113,7 +113,7 @@ def print_cpu(
 
 
 def main() -> None:
-    if len(sys.argv) < 2:
+    if len(sys.argv) < 3 or sys.argv[2] not in END_MESSAGES:
         sys.exit(__doc__)
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory)
@@ -121,10 +121,10 @@ def main() -> None:
         command = [
             sys.argv[1],
             "bench",
-            "takeover",
+            sys.argv[2],
             "--json",
             f"--dir={directory}",
-            *sys.argv[2:],
+            *sys.argv[3:],
         ]
         environment = os.environ | {
             "RUST_LOG": LOG_FILTER,
@@ -141,17 +141,18 @@ def main() -> None:
             read_events(directory),
             json.loads(report_path.read_text())["figures"],
         )
-    start, end = events[START_MESSAGE][0], max(events[END_MESSAGE])
+    start, end = events[START_MESSAGE][0], max(events[END_MESSAGES[sys.argv[2]]])
     print_phases(events, start, end)
     print_cpu(samples, names, start, end)
     print(
         *(
             f"{name} {figures[name]:.0f}"
             for name in ("put_count", "get_count", "uploaded_kib")
+            if name in figures
         )
     )
     for name, figure in figures.items():
-        if name.startswith("other_flush_latency"):
+        if name.startswith(("other_flush_latency", "longest_write_or_flush_during")):
             print(name, *(f"{key} {figure[key]:.1f}" for key in ("p50", "p99", "max")))
 
 

@@ -162,13 +162,15 @@ impl Engine {
         let key_store = OptionFuture::from(
             key_store.map(|access| Box::pin(KeyStore::open(access, store.clone(), environment.clone()))),
         );
-        let (key_store, ..) = futures::try_join!(
+        let (key_store, has_server_marker, ..) = futures::try_join!(
             async { key_store.await.transpose() },
+            async { Ok(!config.log_servers.is_empty() && descriptors.has_log_server_marker().await) },
             log_stores::probe_log_stores(&own_log_stores),
             admission::check_bucket(&config, &gate, &descriptors)
         )?;
         let server_pool =
-            log_servers::start_server_pool(&config, &log_servers, &gate, &descriptors, &supervisor).await?;
+            log_servers::start_server_pool(&config, &log_servers, &gate, &descriptors, has_server_marker, &supervisor)
+                .await?;
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };

@@ -121,6 +121,7 @@ pub async fn run(mut args: UpgradeArgs, replacement: Replacement) -> Result<Repo
     };
     let tasks: Vec<_> = guests.iter().map(spawn_guest).collect();
     sleep(args.warm_up).await;
+    tracing::trace!("killing the host");
     let start = Instant::now();
     let name = match replacement {
         Replacement::Upgrade => host.upgrade().await.map(|()| "upgrade")?,

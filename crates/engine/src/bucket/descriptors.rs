@@ -94,6 +94,11 @@ impl DescriptorStore {
         reads.select_next_some().await
     }
 
+    /// For the reads of a start, which the guests of a crashed daemon wait for.
+    async fn get_hedged_object(&self, key: &str) -> Option<Object> {
+        self.get_object(Class::Control, key, self.hedges.choose_copy_count(Class::Control, 0)).await
+    }
+
     pub async fn read_descriptor(&self, class: Class, log_id: LogId) -> Result<StoredDescriptor> {
         self.read_hedged_descriptor(class, log_id, self.hedges.choose_copy_count(class, 0)).await
     }
@@ -144,9 +149,9 @@ impl DescriptorStore {
             if let WriteOutcome::Written(etag) = self.store.create(Class::Recovery.into(), &key, body).await {
                 self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
-                self.store
-                    .put_immutable(Class::Recovery.into(), &marker_key, encode_object(&marker_key, &Marker))
-                    .await;
+                let (marker, class) = (encode_object(&marker_key, &Marker), Class::Recovery);
+                let copy_count = self.hedges.choose_write_copy_count(class, &marker_key, 0);
+                self.store.put_immutable_hedged(class.into(), &marker_key, marker, copy_count).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
             }
         }
@@ -231,19 +236,16 @@ impl DescriptorStore {
     /// Records that logs of this bucket may have the long lease of log servers, which a lost descriptor no longer shows.
     pub async fn create_log_server_marker(&self) {
         let key = LOG_SERVER_MARKER_KEY;
-        if !self.has_log_server_marker().await {
-            self.store.put_immutable(Class::Control.into(), key, encode_object(key, &Marker)).await;
-        }
+        self.store.put_immutable(Class::Control.into(), key, encode_object(key, &Marker)).await;
     }
 
     pub async fn has_log_server_marker(&self) -> bool {
-        self.store.get(Class::Control.into(), LOG_SERVER_MARKER_KEY, None).await.is_some()
+        self.get_hedged_object(LOG_SERVER_MARKER_KEY).await.is_some()
     }
 
     pub async fn read_cordon(&self, host_name: &str) -> bool {
         let (key, marker_key) = (keys::format_cordon_key(host_name), keys::format_cordon_marker_key(host_name));
-        let read_object = async |key| self.store.get(Class::Control.into(), key, None).await;
-        let (object, marker) = futures::join!(read_object(&key), read_object(&marker_key));
+        let (object, marker) = futures::join!(self.get_hedged_object(&key), self.get_hedged_object(&marker_key));
         // Releases before 0.4.0 stored only the marker.
         let state = object.and_then(|object| decode_object::<CordonState>(&key, &object.bytes).ok());
         state.map_or(marker.is_some(), |state| state.is_set)

@@ -68,7 +68,12 @@ impl FormatGate {
 
     /// Returns the stage that the bucket has now.
     pub async fn read_stage(&self) -> Result<FormatStage> {
-        let object = self.store.get(Class::Control.into(), keys::BUCKET_FORMAT_KEY, None).await;
+        self.read_hedged_stage(1).await
+    }
+
+    /// Like [`Self::read_stage`], with `copy_count` identical requests.
+    pub async fn read_hedged_stage(&self, copy_count: usize) -> Result<FormatStage> {
+        let object = self.store.get_hedged(Class::Control.into(), keys::BUCKET_FORMAT_KEY, None, copy_count).await;
         let stage = object.map_or(Ok(FormatStage::Compatible), |object| decode_stage(&object.bytes))?;
         Ok(self.record_stage(stage))
     }

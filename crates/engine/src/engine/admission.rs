@@ -10,6 +10,7 @@ use super::Engine;
 use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
+use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 
 /// A running host changes its descriptor within this time.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +31,7 @@ pub(super) async fn check_bucket(
     gate: &FormatGate,
     descriptors: &DescriptorStore,
 ) -> Result<()> {
-    if gate.read_stage().await? > FormatStage::Compatible {
+    if gate.read_hedged_stage(config.read_hedge_count.min(MAX_METADATA_COPY_COUNT)).await? > FormatStage::Compatible {
         return Ok(());
     }
     if config.is_new_bucket_finalized && gate.is_bucket_new().await {

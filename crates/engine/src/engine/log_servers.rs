@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 use wakedisk_format::SERVER_GROUP_SIZES;
 use wakedisk_log_protocol::LogServerError;
@@ -25,6 +26,7 @@ pub(super) async fn start_server_pool(
     log_servers: &LogServers,
     gate: &FormatGate,
     descriptors: &DescriptorStore,
+    has_server_marker: bool,
     supervisor: &Arc<Supervisor>,
 ) -> Result<Arc<ServerPool>> {
     let connect = |url: &String| Ok((url.clone(), log_servers.connect(url)?));
@@ -37,7 +39,8 @@ pub(super) async fn start_server_pool(
     for server_index in 0..pool.servers.len() {
         supervisor.spawn_service("log server status", pool.clone().monitor_server(server_index));
     }
-    _ = futures::join!(timeout(STATUS_TIMEOUT, pool.wait_for_statuses()), descriptors.create_log_server_marker());
+    let create_marker = OptionFuture::from((!has_server_marker).then(|| descriptors.create_log_server_marker()));
+    _ = futures::join!(timeout(STATUS_TIMEOUT, pool.wait_for_statuses()), create_marker);
     check_zones(&pool).inspect_err(|_| supervisor.stop_tasks())?;
     for LogServerInfo { url, error, .. } in pool.servers.iter().map(|server| server.get_info()) {
         error.inspect(|error| tracing::warn!(log_server = url, error, "a log server is not used until it works"));

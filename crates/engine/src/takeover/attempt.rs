@@ -65,13 +65,19 @@ impl EarlyReads {
     }
 
     /// Every host with a forced wake races for the claim, so in a large cluster only the winner reads. A log with servers has
-    /// next to nothing in its lanes, so only the winner lists them.
-    pub async fn poll_forever(&self, recoverer: &Recoverer, descriptor: &LogDescriptor) -> Infallible {
-        if recoverer.heads.hedges.get_host_count() > MAX_EARLY_READER_COUNT {
+    /// next to nothing in its lanes, so only the winner lists them. Neither applies if `is_lease_revoked`: that host claims
+    /// the log in any case.
+    pub async fn poll_forever(
+        &self,
+        recoverer: &Recoverer,
+        descriptor: &LogDescriptor,
+        is_lease_revoked: bool,
+    ) -> Infallible {
+        if !is_lease_revoked && recoverer.heads.hedges.get_host_count() > MAX_EARLY_READER_COUNT {
             return std::future::pending().await;
         }
         let prepare_lanes = async {
-            if descriptor.server_groups.is_empty() {
+            if is_lease_revoked || descriptor.server_groups.is_empty() {
                 futures::join!(join_all(self.listings.clone()), self.peers.clone());
             }
         };

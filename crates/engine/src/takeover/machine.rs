@@ -207,7 +207,7 @@ impl Machine<'_> {
         let write = tokio::select! {
             biased;
             write = self.swap_claim(&stored, self.describe_claim()) => write?,
-            never = early_reads.poll_forever(self.recoverer, &stored.descriptor) => match never {},
+            never = early_reads.poll_forever(self.recoverer, &stored.descriptor, self.is_lease_revoked()) => match never {},
         };
         let written = match write {
             DescriptorWrite::Written(written) => written,
