@@ -22,6 +22,11 @@ const MIN_RANGE_BYTES: u64 = 1 << 20;
 const MAX_SMALL_RANGE_COUNT: usize = 32;
 
 impl Disk {
+    /// Records the larger history of a memory snapshot. It must precede the first read.
+    pub fn extend_history(&self) {
+        self.state.lock().tracker.history.capacity = self.services.prefetcher.limits.recorded_memory_chunk_count;
+    }
+
     /// Checkpoints the history until it is no longer stale.
     pub(super) async fn save_stale_history(&self) {
         loop {
@@ -64,7 +69,8 @@ impl Disk {
             (tracker.history.merge_histories(), tracker.has_locality())
         };
         // Random reads are worth a copy only once another wake has repeated them.
-        let entries = history.entries.iter().take(self.services.prefetcher.limits.replayed_chunk_count);
+        let limits = &self.services.prefetcher.limits;
+        let entries = history.entries.iter().take(limits.recorded_chunk_count.min(limits.replayed_chunk_count));
         let entries = entries.filter(|entry| has_locality || entry.heat.count_ones() > 1);
         let mut views = self.resolve_chunks(entries.map(|entry| entry.chunk).collect()).await?;
         views.retain(|view| view.fragments.iter().all(|fragment| fragment.location.pack.disk_id == self.id));

@@ -9,11 +9,13 @@ use wakedisk_format::{AccessHistory, HistoryEntry};
 const NEWEST_HEAT: u8 = 1 << 7;
 /// A chunk is forgotten once it was read after none of the last four recorded wakes.
 const MIN_HEAT: u8 = NEWEST_HEAT >> 3;
-/// A history is worth a checkpoint of its own once it has this fraction of its capacity in new chunks.
+/// A history is worth a checkpoint of its own once it has this fraction of its initial capacity in new chunks.
 const UNSAVED_DIVISOR: usize = 256;
 
 pub(crate) struct HistoryRecorder {
-    capacity: usize,
+    pub capacity: usize,
+    /// The new chunks that are worth a checkpoint of their own.
+    min_unsaved_count: usize,
     /// The history that the wake found, or `None` while it is loading.
     previous: Option<Arc<AccessHistory>>,
     /// In the order of their first read.
@@ -24,7 +26,8 @@ pub(crate) struct HistoryRecorder {
 
 impl HistoryRecorder {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, previous: None, chunks: Vec::new(), unsaved_count: 0 }
+        let min_unsaved_count = (capacity / UNSAVED_DIVISOR).max(1);
+        Self { capacity, min_unsaved_count, previous: None, chunks: Vec::new(), unsaved_count: 0 }
     }
 
     pub fn previous(&self) -> Option<&Arc<AccessHistory>> {
@@ -46,12 +49,12 @@ impl HistoryRecorder {
 
     /// Returns whether the history has changed enough for a checkpoint of its own.
     pub fn is_stale(&self) -> bool {
-        self.previous.is_some() && self.unsaved_count >= (self.capacity / UNSAVED_DIVISOR).max(1)
+        self.previous.is_some() && self.unsaved_count >= self.min_unsaved_count
     }
 
     /// Returns whether the guest has read enough for this wake to count as one that ages the others.
     pub fn is_representative(&self) -> bool {
-        self.previous.is_some() && self.chunks.len() >= (self.capacity / UNSAVED_DIVISOR).max(1)
+        self.previous.is_some() && self.chunks.len() >= self.min_unsaved_count
     }
 
     /// Returns the history to store. However often it is called, earlier wakes age by one.

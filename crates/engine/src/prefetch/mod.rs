@@ -55,11 +55,15 @@ const DECODED_BACKLOG_DIVISOR: u64 = 16;
 /// Rewrites are not in the window, so they are kept to a small part of any link.
 const MAX_CONCURRENT_REWRITES: usize = 1;
 const HISTORY_SAVES_PER_SECOND: f64 = 5.0;
+/// The history of a memory snapshot has up to this multiple of `history_size`: page faults use little of each chunk.
+const MEMORY_HISTORY_FACTOR: u64 = 4;
 
 /// The configured sizes, reduced to what the cache can hold.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct PrefetchLimits {
     pub recorded_chunk_count: usize,
+    /// Replaces `recorded_chunk_count` for a memory snapshot.
+    pub recorded_memory_chunk_count: usize,
     /// The most chunks of a history that a wake prefetches.
     pub replayed_chunk_count: usize,
     /// Regions on each side of a read, or `None` if not even its own region is prefetched.
@@ -77,9 +81,11 @@ impl PrefetchLimits {
         let max_size = (cache_capacity / 32).min(4 * REGION_BYTES).max(cache_capacity / 80);
         let radius = config.read_around_size.min(max_size) / REGION_BYTES;
         let has_read_around = config.read_around_size > 0 && cache_capacity >= 4 * REGION_BYTES;
+        let memory_history_size = config.history_size.saturating_mul(MEMORY_HISTORY_FACTOR);
         Self {
             recorded_chunk_count: (config.history_size / CHUNK_SIZE) as usize,
-            replayed_chunk_count: (config.history_size.min(cache_capacity / 4 * 3) / CHUNK_SIZE) as usize,
+            recorded_memory_chunk_count: (memory_history_size / CHUNK_SIZE) as usize,
+            replayed_chunk_count: (memory_history_size.min(cache_capacity / 4 * 3) / CHUNK_SIZE) as usize,
             read_around_radius: has_read_around.then_some(radius.saturating_as::<u32>()),
             read_around_credit: (2 * cache_capacity).min(MAX_READ_AROUND_CREDIT),
             readahead_size: config.readahead_size,

@@ -91,6 +91,30 @@ async fn prefetches_history_after_sleep_and_in_fork() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn memory_snapshot_has_four_times_the_history() {
+    let history_chunk_count = SCATTERED_BLOCK_COUNT / 4;
+    for (is_memory, expected_miss_count) in [(false, 3 * history_chunk_count), (true, 0)] {
+        let cluster = Cluster::with_cache(CACHE_CAPACITY);
+        let (image, mut duration) = (create_scattered_disk(&cluster).await, Duration::ZERO);
+        for _ in 0..2 {
+            let configure = |config: &mut EngineConfig| {
+                (config.read_around_size, config.history_size) = (0, u64::from(history_chunk_count) * CHUNK_SIZE);
+            };
+            let host = start_host(&cluster, configure).await;
+            let disk = host.wake_disk("disk").await;
+            if is_memory {
+                disk.extend_history();
+            }
+            sleep_seconds(1).await;
+            duration = read_blocks(&disk, &image, list_scattered_blocks()).await;
+            host.sleep_disk("disk").await;
+        }
+        let expected = LATENCY * expected_miss_count..LATENCY * (expected_miss_count + 4);
+        assert!(expected.contains(&duration), "is_memory={is_memory} duration={duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_contiguous_history_of_read_only_guest_after_crash() {
     let cluster = Cluster::with_cache(CACHE_CAPACITY);
     let image = create_scattered_disk(&cluster).await;

@@ -70,6 +70,7 @@ impl Export {
         (device.is_write_through, device.is_mappable) = (options.is_write_through, options.is_mappable);
         if options.is_mappable {
             device.disk.keep_blocks_out_of_log();
+            device.disk.extend_history();
         }
         let device = Arc::new(device);
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;

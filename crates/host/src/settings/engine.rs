@@ -47,7 +47,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_WRITE_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
     #[arg(default_value_t = EngineConfig::default().write_hedge_count)]
     write_hedge_count: usize,
-    /// Maximum of data that a disk's access history lists, and that a wake prefetches. 0 disables the history
+    /// Maximum of data that a disk's access history lists, for a wake to prefetch; a mappable file has four times as much. 0 disables the history
     #[arg(long, env = "WAKEDISK_HISTORY_SIZE", value_name = "SIZE", value_parser = parse_size_in(0..=16 << 30))]
     #[arg(default_value = format_exact_size(EngineConfig::default().history_size))]
     history_size: u64,
