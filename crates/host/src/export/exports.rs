@@ -1,27 +1,25 @@
 //! The exports of one host, and the operations that open and close them.
 
+mod sleep;
+mod wake;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{Attachment, ErrorKind, IoTotals, Limits, Protocol, WakeRequest};
-use wakedisk_engine::{
-    AttachmentId, ContentVersion, Creation, Disk, DiskInfo, DiskName, Engine, EngineError, ForkSpecification, LogId,
-    RequestScope, WakeMode, check_tenant,
-};
+use wakedisk_api::{ErrorKind, IoTotals, Limits};
+use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, LogId, RequestScope, check_tenant};
 use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
 
 use crate::cluster::cordon::Cordon;
 use crate::config::DaemonConfig;
 use crate::error::{HostError, HostResult};
-use crate::export::limiter::merge_limits;
 use crate::export::metered_device::MeteredDevice;
 use crate::export::rate_quotas::RateQuotas;
 use crate::export::{Export, Phase};
@@ -74,37 +72,6 @@ impl State {
     fn get_awake_count(&self) -> usize {
         self.exports.len() + self.pending_wake_count
     }
-}
-
-/// Answers a sleep with `expected_version` for a disk that this host does not hold. Such a sleep changes nothing, so it
-/// succeeds only if the attachment has ended.
-fn check_conditional_sleep(
-    info: DiskInfo,
-    attachment_id: Option<AttachmentId>,
-    expected_version: Option<ContentVersion>,
-) -> HostResult<DiskInfo> {
-    let name = info.name.clone();
-    if let Some(holder) = info.holder {
-        return Err(HostError::HeldElsewhere { name, holder });
-    }
-    let interrupted_id = info.details.interrupted_holder.as_ref().map(|last| last.attachment_id);
-    let last_id = interrupted_id.or(info.details.last_holder.as_ref().map(|last| last.attachment_id));
-    let (kind, cause) = if attachment_id.zip(last_id).is_some_and(|(id, last_id)| id != last_id) {
-        // The version would be taken for that of the attachment.
-        return Ok(DiskInfo { content_version: None, ..info });
-    } else if interrupted_id.is_some() {
-        (ErrorKind::UnflushedWrites, "may lack writes that its guest had not flushed")
-    } else if info.suspended_by.is_some() {
-        (ErrorKind::Conflict, "is suspended")
-    } else if info.content_version != expected_version {
-        (ErrorKind::ContentChanged, "is asleep, and has been written or restored since")
-    } else if attachment_id.is_some_and(|id| Some(id) != info.details.slept_attachment_id) {
-        // `last_holder` outlasts a discard, an eviction and a restore.
-        return Ok(DiskInfo { content_version: None, ..info });
-    } else {
-        return Ok(info);
-    };
-    Err(HostError::new(kind, format!("disk {name} does not satisfy `if_content_version`: it {cause}")))
 }
 
 /// Why an export is opened.
@@ -222,110 +189,6 @@ impl Exports {
     /// Returns why the latest [`Self::check_sockets`] failed.
     pub fn get_socket_error(&self) -> Option<String> {
         self.state.lock().socket_error.clone()
-    }
-
-    /// Wakes the disk `name` on this host, whatever `request.on` says.
-    pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let WakeRequest { force, limits, .. } = *request;
-        let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
-        let request = request.clone();
-        let mode = if force { WakeMode::Force } else { WakeMode::Normal };
-        self.run_exclusively(name, async move |this, name| {
-            let start = Instant::now();
-            let is_repeated = this.get_export(&name).is_some();
-            let mut _admission = this.admit_wake(&name, is_repeated)?;
-            let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
-            if this.get_export(&name).is_none() {
-                this.check_sockets().await?;
-            }
-            let disk = if is_repeated && let Some(disk) = this.engine.repeat_wake(&name, expected_version).await? {
-                disk
-            } else {
-                if is_repeated {
-                    _admission = this.admit_wake(&name, false)?;
-                }
-                this.engine.wake_disk_if(&name, mode, expected_version).await?
-            };
-            let export = match this.get_export(&name) {
-                Some(export) if Arc::ptr_eq(export.disk(), &disk) && export.get_phase() == Phase::Serving => {
-                    let restoration = export.restore_socket().await;
-                    restoration.map_err(|error| {
-                        HostError::new(ErrorKind::Conflict, format!("disk {name} is awake without a socket: {error:#}"))
-                    })?;
-                    this.engine.check_request_scope()?;
-                    export.apply_repeated_wake(options, limits)?;
-                    export
-                }
-                _ => {
-                    let limits = merge_limits(limits, this.config.default_limits);
-                    let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
-                    this.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
-                    export
-                }
-            };
-            Ok(export.describe_attachment(&this.config.engine))
-        })
-        .await
-    }
-
-    /// Creates a fork, and serves it as `request` says if its creation has opened it. Creates nothing if this host would
-    /// refuse the wake.
-    pub async fn fork_and_wake_disk(
-        self: &Arc<Self>,
-        fork: ForkSpecification,
-        request: &WakeRequest,
-    ) -> HostResult<(Creation, Option<Attachment>)> {
-        let request = request.clone();
-        self.run_exclusively(&fork.name.clone(), async move |this, name| {
-            let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
-            if this.get_export(&name).is_some() {
-                return Ok((this.engine.fork_disk(fork).await?, None));
-            }
-            let _admission = this.admit_wake(&name, false)?;
-            this.check_sockets().await?;
-            let (creation, disk) = this.engine.fork_and_wake_disk(fork).await?;
-            let Some(disk) = disk else { return Ok((creation, None)) };
-            let limits = merge_limits(request.limits, this.config.default_limits);
-            let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
-            Ok((creation, Some(export.describe_attachment(&this.config.engine))))
-        })
-        .await
-    }
-
-    fn refuse_options(&self, error: &anyhow::Error) -> HostError {
-        HostError::invalid_argument(format!("host {}: {error:#}", self.config.engine.host_name))
-    }
-
-    async fn resolve_options(&self, request: &WakeRequest) -> anyhow::Result<SocketOptions> {
-        let WakeRequest { protocol, write_cache, mappable, user, .. } = request.clone();
-        let is_file = protocol == Protocol::File;
-        anyhow::ensure!(is_file || !write_cache, "`write_cache` is only for protocol file; {protocol} always has one");
-        anyhow::ensure!(is_file || !mappable, "`mappable` is only for protocol file, not for {protocol}");
-        self.sockets.check_protocol(protocol).await?;
-        let user_id = OptionFuture::from(user.map(|user| self.sockets.resolve_user(user))).await.transpose()?;
-        let is_write_through = is_file && !write_cache && !mappable;
-        Ok(SocketOptions { protocol, user_id, is_write_through, is_mappable: mappable })
-    }
-
-    /// Counts a wake of `name` as pending until the result is dropped, or refuses it. One that `is_repeated` adds no disk.
-    fn admit_wake(&self, name: &DiskName, is_repeated: bool) -> HostResult<impl Sized + use<'_>> {
-        let mut state = self.state.lock();
-        let added_count = usize::from(!is_repeated);
-        let other_count = state.get_awake_count() - usize::from(state.exports.contains_key(name));
-        let max_count = self.config.max_awake_disks;
-        let refusal = if state.is_shutting_down {
-            "is shutting down".to_owned()
-        } else if self.engine.is_draining() {
-            "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
-        } else if added_count > 0 && self.cordon.is_set() {
-            "is cordoned; `wakedisk uncordon` makes it accept wakes".to_owned()
-        } else if added_count > 0 && other_count >= max_count {
-            format!("has reached its --max-awake-disks of {max_count}")
-        } else {
-            state.pending_wake_count += added_count;
-            return Ok(DropGuard(move || self.state.lock().pending_wake_count -= added_count));
-        };
-        Err(HostError::new(ErrorKind::HostUnavailable, format!("host {} {refusal}", self.config.engine.host_name)))
     }
 
     /// Serves `disk`, or releases it if that fails. The caller runs exclusively.
@@ -464,120 +327,6 @@ impl Exports {
             Ok(info)
         });
         resize.await
-    }
-
-    /// With `attachment_id`, leaves any other attachment of the disk awake. Fails if the holder was taken over or the file
-    /// is open, unless `may_discard_unflushed`. With `expected_version`, affects only an export of this host that has this content.
-    pub async fn sleep_disk(
-        self: &Arc<Self>,
-        name: &DiskName,
-        attachment_id: Option<AttachmentId>,
-        may_discard_unflushed: bool,
-        expected_version: Option<ContentVersion>,
-    ) -> HostResult<DiskInfo> {
-        self.run_exclusively(name, async move |this, name| match this.get_export(&name) {
-            Some(export) if attachment_id.is_none_or(|id| id == export.disk().attachment_id()) => {
-                let info = this.sleep_export(&export, may_discard_unflushed, expected_version).await?;
-                if attachment_id.is_none() {
-                    export.disk().check_sleep_repeatable()?;
-                }
-                if !export.disk().is_fenced() {
-                    Ok(info)
-                } else if expected_version.is_some() {
-                    check_conditional_sleep(this.engine.get_disk_info(&name).await?, attachment_id, expected_version)
-                } else {
-                    this.finish_fenced_sleep(&name, attachment_id, may_discard_unflushed).await
-                }
-            }
-            Some(_) if this.engine.get_unpurged_disk(&name).await.is_some() => {
-                Ok(this.engine.get_disk_info(&name).await?)
-            }
-            _ if expected_version.is_some() => {
-                check_conditional_sleep(this.engine.get_disk_info(&name).await?, attachment_id, expected_version)
-            }
-            _ => Ok(this.engine.end_attachment(&name, attachment_id, may_discard_unflushed).await?),
-        })
-        .await
-    }
-
-    /// Like [`Self::sleep_disk`] with `expected_version`, but the guest continues unless a forced wake follows.
-    pub async fn release_disk_provisionally(
-        self: &Arc<Self>,
-        name: &DiskName,
-        attachment_id: Option<AttachmentId>,
-        expected_version: ContentVersion,
-    ) -> HostResult<DiskInfo> {
-        let release = self.run_exclusively(name, async move |this, name| {
-            let export = this.get_export(&name);
-            let export = export.filter(|export| attachment_id.is_none_or(|id| id == export.disk().attachment_id()));
-            let Some(export) = export else { return Ok(None) };
-            let device = export.device.clone();
-            let finish_requests = async move { device.finish_delayed_requests().await };
-            match this.engine.release_disk_provisionally(export.disk(), expected_version, finish_requests).await {
-                Err(_) if export.disk().is_fenced() => Ok(None),
-                result => Ok(Some(result?)),
-            }
-        });
-        match release.await? {
-            Some(info) => Ok(info),
-            None => self.sleep_disk(name, attachment_id, false, Some(expected_version)).await,
-        }
-    }
-
-    /// Resolves `name` again after a sleep found its disk lost: by now it may belong to another attachment or disk.
-    /// With `attachment_id`, leaves that one awake if it has a holder.
-    async fn finish_fenced_sleep(
-        &self,
-        name: &DiskName,
-        attachment_id: Option<AttachmentId>,
-        may_discard_unflushed: bool,
-    ) -> HostResult<DiskInfo> {
-        loop {
-            match self.engine.end_attachment(name, attachment_id, may_discard_unflushed).await {
-                Err(EngineError::HeldElsewhere { .. }) if attachment_id.is_some() => {}
-                result => return Ok(result?),
-            }
-            let info = self.engine.get_disk_info(name).await?;
-            if info.holder.is_some() {
-                return Ok(info);
-            }
-        }
-    }
-
-    /// Closes `export` and puts its disk to sleep. The guest continues if the disk lacks `expected_version`, or if its
-    /// file is open and not `may_discard_unflushed`. The caller runs exclusively.
-    pub async fn sleep_export(
-        &self,
-        export: &Arc<Export>,
-        may_discard_unflushed: bool,
-        expected_version: Option<ContentVersion>,
-    ) -> HostResult<DiskInfo> {
-        let _barrier = if may_discard_unflushed { None } else { export.refuse_opens().await? };
-        let info = match expected_version {
-            Some(version) => {
-                let (device, closing_export) = (export.device.clone(), export.clone());
-                let finish_requests = async move { device.finish_delayed_requests().await };
-                let drain_export = async move { closing_export.close().await };
-                self.engine.sleep_disk_conditionally(export.disk(), version, finish_requests, drain_export).await?
-            }
-            None => {
-                // The wait for the barrier can outlast the request, whose caller then expects the guest to continue.
-                self.engine.check_request_scope()?;
-                export.close().await;
-                self.engine.sleep_disk(export.disk().name()).await?
-            }
-        };
-        self.remove_export(export);
-        self.remove_attachment(export.disk().attachment_id()).await;
-        let (attachment, totals) = (export.disk().attachment_id(), export.device.get_totals());
-        self.final_totals.insert(attachment, totals);
-        let IoTotals { read_count, read_bytes, write_count, written_bytes, flush_count, is_partial } = totals;
-        tracing::info!(
-            disk = %info.name, generation = info.generation, %attachment,
-            read_count, read_bytes, write_count, written_bytes, flush_count, is_partial,
-            "disk is asleep"
-        );
-        Ok(info)
     }
 
     pub fn set_draining(&self, is_draining: bool) {

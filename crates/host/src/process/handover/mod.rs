@@ -28,4 +28,4 @@ pub use self::failure_report::write_failure_report;
 pub use self::leaked_descriptors::close_leaked_descriptors;
 pub use self::messages::{Resources, get_control_path};
 pub use self::receiver::Predecessor;
-pub use self::sender::{ControlSocket, SharedResources};
+pub use self::sender::{ControlSocket, SharedResources, SuccessorProcess};
