@@ -27,6 +27,8 @@ clean_up() {
   awk -v prefix="$directory/host-" 'index($2, prefix) == 1 { print $2 }' /proc/mounts | xargs -r -n 1 umount -f -l
   stop_guest
   wait
+  # Outside a tmpfs, these are links to the killed daemons' directories in /dev/shm.
+  readlink "$directory"/host-?/journals | xargs -r rm -rf
   rm -rf "$directory"
 }
 
