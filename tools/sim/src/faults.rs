@@ -17,7 +17,7 @@ pub use self::log_servers::{
     CopyDamage, ServerFleet, connect_log_servers, connect_server_copy, inject_server_faults, match_server_problems,
     wait_for_stream_cleanup,
 };
-pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, list_descriptors, match_zone_problems};
+pub use self::zones::{ZoneLoss, connect_damaged_copy, inject_zone_faults, match_zone_problems};
 use crate::MAX_DELAY_MILLISECONDS;
 use crate::host::Host;
 use crate::scenario::generate_fault_rates;

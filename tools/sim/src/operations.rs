@@ -252,10 +252,7 @@ async fn perform_operation(world: &Arc<World>, host: &Arc<Host>, kind: Operation
         }
         (CheckDisks, _) => {
             let (is_zone_problem, is_server_problem) = (match_zone_problems(world), match_server_problems(world));
-            // A host that has missed a rotation during an outage of the key store reports the key that it lacks.
-            let is_stale_key = |problem: &str| problem.contains("which its tenant's record in the key store lacks");
-            let is_expected =
-                move |problem: &str| is_zone_problem(problem) || is_server_problem(problem) || is_stale_key(problem);
+            let is_expected = move |problem: &str| is_zone_problem(problem) || is_server_problem(problem);
             let engine = host.get_engine().clone();
             host.process
                 .run(async move { lifecycle::check_disks_except(&engine, is_expected).await })

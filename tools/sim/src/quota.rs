@@ -16,7 +16,7 @@ use crate::Random;
 use crate::audit::inspect_store;
 use crate::faults::CopyDamage;
 use crate::layout::Layout;
-use crate::scenario::{FIRST_TENANT_SEED, Scenario};
+use crate::scenario::{Scenario, has_tenants};
 use crate::tenants::VOLATILE_TENANT;
 use crate::world::World;
 
@@ -37,7 +37,7 @@ impl AccountQuota {
         if !(seed + 1).is_multiple_of(SEED_INTERVAL) {
             return None;
         }
-        let account = match seed >= FIRST_TENANT_SEED && random.draw_bool(0.5) {
+        let account = match has_tenants(seed) && random.draw_bool(0.5) {
             true => Account::Tenant(VOLATILE_TENANT.parse().expect("the name is valid")),
             false => Account::Prefix("disk-".to_owned()),
         };

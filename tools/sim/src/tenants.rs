@@ -12,12 +12,12 @@ use tokio::time::{Instant, sleep};
 use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{DiskName, Engine, EngineError, KeyStoreAccess, WakeMode};
 use wakedisk_format::{
-    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, LogState, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord,
-    SecretKey, SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
+    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord, SecretKey,
+    SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
 };
 
 use crate::audit::LogConnections;
-use crate::faults::{Network, disrupt_all_requests, draw_fault_duration, list_descriptors};
+use crate::faults::{Network, disrupt_all_requests, draw_fault_duration};
 use crate::lifecycle::collect_garbage;
 use crate::world::{DiskRecord, World};
 use crate::{Connection, MemoryStore, Random};
@@ -142,19 +142,8 @@ pub fn is_key_error_expected(world: &World, record: &DiskRecord, error: &ApiErro
             own_tenants.any(|tenant| tenant.as_str() == VOLATILE_TENANT)
                 && tenants.key_returned_at.lock().is_some_and(|returned_at| returned_at >= since)
         }
-        // Unlike a first takeover, the repair that follows a missing key does not wait for the log's servers or stores.
-        ErrorKind::LogUnavailable => own_tenants.next().is_some() && has_needed_repair(world, &record.name),
         _ => false,
     }
-}
-
-/// Returns whether the takeover of a log with servers or stores has left the disk `name` unreleased.
-fn has_needed_repair(world: &World, name: &DiskName) -> bool {
-    list_descriptors(&world.store, "logs/").iter().any(|log| {
-        let is_in_main_bucket = log.server_groups.is_empty() && log.lane_groups.is_empty();
-        let LogState::Recovered(outcome) = &log.state else { return false };
-        !is_in_main_bucket && outcome.damaged_disks.iter().any(|key| key.name == *name)
-    })
 }
 
 /// Returns whether the holder of `record` may have put it to sleep by itself, which it does for a disabled tenant.

@@ -78,7 +78,7 @@ fn start_outage(world: &Arc<World>) {
     });
 }
 
-pub fn list_descriptors(store: &MemoryStore, prefix: &str) -> Vec<LogDescriptor> {
+pub(super) fn list_descriptors(store: &MemoryStore, prefix: &str) -> Vec<LogDescriptor> {
     let descriptor_keys = store.list_keys(prefix).into_iter().filter(|key| key.ends_with("descriptor"));
     descriptor_keys.filter_map(|key| decode_object(&key, &store.get_object(&key)?).ok()).collect()
 }
