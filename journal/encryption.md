@@ -19,6 +19,8 @@ missing for a while must not be mistaken for damage, since damage lets an operat
 | A wrong key store | The main bucket names the key store's random id, from the first start. A host with another URL refuses to start; one with the recorded URL has a lost key store, and starts for its plaintext guests | Binding the URL, which forbids a move. Binding at the first `tenant create`, which can go to the host with the mistyped prefix. Always refusing to start, which turns the loss of the key store into an outage of plaintext disks |
 | A missing record of an awake disk | The guest continues | Sleeping it, which turns a mistake in the key store into an outage |
 | Shared tenants | Cannot be disabled or destroyed | A search for other tenants' forks, which races with new ones |
+| A fork of a shared tenant's disk | Needs `--tenant` | The parent's tenant, as for other forks: one forgotten flag put a customer's writes in a disk that every tenant can fork, and no `destroy` erases |
+| A drain while a guest waits for its key | Removes the write journal, and leaves the head alone | Ending the attachment in the held head, which would be the only swap that changes an attachment and keeps its holder |
 | `destroy` | Needs the tenant's id and 7 days in the disabled state; names are never reused | A prompt, which scripts skip |
 | Backups | The target has its own keys, and follows the source's state after its own delay | The source's keys: the backup would not survive the loss of the source's key store, or a stolen admin token |
 | Core dumps | The process is not dumpable once it has a master key | Excluding the keys' pages, which misses their copies on stacks and in the cipher library |
@@ -54,3 +56,11 @@ It also found that fsck reported the slots of a log as missing if a repair delet
 
 [The figures](../docs/benchmarks.md#encryption) miss the target on log servers, where the median flush takes 15% longer, and probably for warm reads. Neither
 has been profiled. The first suspects are the second pass over each block that a cache hit makes, and the encryption of cache inserts, which competes with flushes.
+
+## A silent key store at a restart
+
+With every request to the key store dropped, a plaintext guest continued after 6.2 s, and the API answered after 15.1 s. The start waited 5 s for the master key's record,
+and the API for four attempts at each tenant's disk, each of which held a permit that other resumptions need. Both now take 2.0 s (one run each, on a loaded machine).
+
+Not checking the master key at all while guests wait would save another 0.5 s, but a restart is when a wrong key file is most likely. One more second is the takeover's wait
+for the keys of the disks with records, which keeps all disks in one pass over the log.

@@ -30,6 +30,11 @@ The copies are ordinary commit objects in one more lane, so the index, repacking
   The list is by disk, so that its damage does not leave another tenant's flushes on the servers.
 - **Consecutive slot numbers** collide between racing recoverers, which can see different unacknowledged batches. They are random.
 
+## Tests
+
+Each of the three rules was removed from the engine in turn, and its test in `tenants::archives` failed. The simulator's audits without a key now lose all log servers and
+log stores before the key returns.
+
 ## Cost
 
 Nothing changes for a takeover that releases every disk. Otherwise `Recovered` follows one more read of the held disks' records, and a PUT for each 8 MiB, eight at a time.

@@ -60,7 +60,7 @@ pub struct ForkRequest {
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
-    /// By default, the parent's. Another requires a parent without a tenant, or with a shared one.
+    /// By default, the parent's. Required if that is shared. Another needs a parent with a shared tenant, or with none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
     /// Also wakes the disk, like a request with this body, which must not have `force`. If only the wake fails, the disk

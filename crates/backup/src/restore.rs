@@ -120,7 +120,11 @@ impl Restorer<'_> {
                 "disk {name}{id} has no restore point{limit}; `backup status {name}` lists them"
             ))
         })?;
-        match Box::pin(self.engine.fork_disk(build_fork(record, point, new_name)?)).await {
+        let mut fork = build_fork(record, point, new_name)?;
+        // A fork does not inherit a shared tenant. It reports an unreadable replica itself.
+        let replica = Box::pin(self.engine.get_disk_info(&fork.parent_name)).await;
+        fork.tenant = replica.ok().and_then(|info| info.details.tenant);
+        match Box::pin(self.engine.fork_disk(fork)).await {
             Err(EngineError::NotFound(cause)) => {
                 let message = format!("the restore point {} of disk {name} is gone: {cause}", format_time(point.time));
                 Err(EngineError::Damaged(message).into())

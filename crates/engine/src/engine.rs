@@ -159,9 +159,9 @@ impl Engine {
         });
         let log_servers = LogServers::new(log_server_connector);
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
-        let key_store = OptionFuture::from(
-            key_store.map(|access| Box::pin(KeyStore::open(access, store.clone(), environment.clone()))),
-        );
+        let key_store = OptionFuture::from(key_store.map(|access| {
+            Box::pin(KeyStore::open(access, store.clone(), environment.clone(), config.key_store_start_timeout))
+        }));
         let (key_store, has_server_marker, ..) = futures::try_join!(
             async { key_store.await.transpose() },
             async { Ok(!config.log_servers.is_empty() && descriptors.has_log_server_marker().await) },

@@ -49,6 +49,8 @@ pub struct ExportDescription {
     /// Set only by a suspension, so the totals of an attachment that is resumed after a crash are partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub io_totals: Option<IoTotals>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
 }
 
 impl ExportDescription {

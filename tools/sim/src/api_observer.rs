@@ -160,6 +160,9 @@ pub async fn serve_request(
         // Unlike those to the main bucket, requests to the key store time out.
         Some(ErrorKind::Store) => url.path().starts_with("/v1/tenants/"),
         Some(ErrorKind::Unauthorized | ErrorKind::UnknownRoute | ErrorKind::PeerRefused | ErrorKind::Internal) => false,
+        Some(ErrorKind::InvalidArgument) if url.path().ends_with("/forks") => {
+            error.as_ref().is_some_and(|error| error.message.starts_with("the parent's tenant shared is shared"))
+        }
         // The log of a share is deleted once any host has recovered it.
         Some(ErrorKind::Damaged | ErrorKind::InvalidArgument) => url.path() == "/v1/host/repack",
         Some(ErrorKind::QuotaExceeded) => {

@@ -9,7 +9,8 @@ use az::StrictAs;
 use parking_lot::Mutex;
 use wakedisk_api::{ApiError, Client, CreateRequest, ErrorKind, ForkRequest, LabelUpdate};
 use wakedisk_engine::{
-    Engine, EngineError, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName, WakeMode,
+    Engine, EngineError, ForkSpecification, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName,
+    WakeMode,
 };
 use wakedisk_format::{BLOCK_SIZE, DiskId};
 
@@ -125,7 +126,11 @@ pub async fn read_snapshot(
     name: &SnapshotName,
 ) -> anyhow::Result<Option<Image>> {
     let fork_name = format!("fork-of-{name}").parse()?;
-    match engine.create_fork(&fork_name, &record.name, name).await {
+    let tenant = engine.get_disk_info(&record.name).await.ok().and_then(|info| info.details.tenant);
+    match engine
+        .fork_disk(ForkSpecification { tenant, ..ForkSpecification::new(&fork_name, &record.name, Some(name)) })
+        .await
+    {
         Err(EngineError::NotFound(_)) => return Ok(None),
         result => result?,
     };

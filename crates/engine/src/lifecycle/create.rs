@@ -106,15 +106,16 @@ impl HeadCreator {
         name: Option<&TenantName>,
         parent: Option<Option<&DiskTenant>>,
     ) -> Result<Option<DiskTenant>> {
-        match name.or(parent.flatten().map(|parent| &parent.name)) {
-            Some(name) => {
+        match (name, parent.flatten()) {
+            (Some(name), _) => {
                 self.gate.require_finalized("a disk with a tenant").await?;
                 Box::pin(self.keys.resolve_tenant(name, parent)).await.map(Some)
             }
-            None if self.config.is_encryption_required => Err(EngineError::InvalidArgument(
+            (None, Some(parent)) => Box::pin(self.keys.inherit_tenant(parent)).await.map(Some),
+            (None, None) if self.config.is_encryption_required => Err(EngineError::InvalidArgument(
                 "this host has --require-encryption, so a new disk needs a tenant".to_owned(),
             )),
-            None => Ok(None),
+            (None, None) => Ok(None),
         }
     }
 

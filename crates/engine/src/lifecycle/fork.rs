@@ -40,7 +40,7 @@ pub struct ForkSpecification {
     pub snapshot_name: Option<SnapshotName>,
     /// An existing disk keeps its labels.
     pub labels: Labels,
-    /// `None` selects the parent's. Another requires a parent without a tenant, or with a shared one.
+    /// `None` selects the parent's, unless that is shared. Another requires a parent without a tenant, or with a shared one.
     pub tenant: Option<TenantName>,
     /// Oldest first. An existing disk keeps its own.
     pub inherited_snapshots: Vec<InheritedSnapshot>,

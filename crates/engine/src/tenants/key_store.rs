@@ -23,8 +23,6 @@ use crate::util::request_scope::check_request_scope;
 
 /// The timeout of the requests of commands.
 pub(super) const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
-/// Suspended guests wait for a start.
-const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// A read is sent again after this long, whether it has failed or is still in flight. The delay doubles.
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(100);
 
@@ -94,18 +92,19 @@ impl KeyStore {
         access: KeyStoreAccess,
         main_store: Arc<Store>,
         environment: Arc<dyn Environment>,
+        start_timeout: Duration,
     ) -> Result<Arc<Self>> {
         let KeyStoreAccess { backend, url, master_keys } = access;
         let bindings = BindingStore::new(main_store, url);
         let store =
             Self { backend, bindings, environment, master_keys: master_keys.into(), is_probed: OnceCell::new() };
-        store.check_at_start().await.map(|()| Arc::new(store))
+        store.check_at_start(start_timeout).await.map(|()| Arc::new(store))
     }
 
     /// Fails only for a wrong setting: a master key, or the URL of another key store. A failure or the loss of the key store
     /// must not keep other disks' guests from resuming, and every use of a setting that it hides is refused.
-    async fn check_at_start(&self) -> Result<()> {
-        let (binding, record) = match try_join!(self.bindings.read_binding(), self.read_master_record(START_TIMEOUT)) {
+    async fn check_at_start(&self, timeout: Duration) -> Result<()> {
+        let (binding, record) = match try_join!(self.bindings.read_binding(), self.read_master_record(timeout)) {
             Ok((Some(binding), Some(record))) => (binding, Some(record)),
             Ok(_) => match self.initialize_store().await {
                 Err(error @ EngineError::Store(_)) => {

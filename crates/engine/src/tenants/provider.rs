@@ -148,6 +148,16 @@ impl KeyProvider {
         Ok(())
     }
 
+    /// Spares the next operation the long wait for the first answer. Fails only if there is none.
+    pub async fn preload_keys(&self, name: &TenantName) -> Result<()> {
+        let entry = self.get_entry(name);
+        if entry.state.lock().keys.is_some() {
+            return Ok(());
+        }
+        let read = self.refresh_entry(name, &entry, MAX_RECORD_AGE, LONG_TIMEOUT).await;
+        read.map_err(|error| describe_load_failure(name, error))
+    }
+
     /// Fails with [`EngineError::NotFound`] for a tenant that the key store lacks.
     async fn load_tenant(&self, name: &TenantName, purpose: Purpose) -> Result<LoadedTenant> {
         let entry = self.get_entry(name);
@@ -206,6 +216,19 @@ impl KeyProvider {
         let (Some(store), Some(tenant)) = (&self.store, &head.tenant) else { return false };
         let record = store.read_tenant(&tenant.name, SHORT_TIMEOUT).await.ok().flatten();
         record.is_some_and(|record| (record.id, record.state) == (tenant.id, TenantState::Destroyed))
+    }
+
+    /// Returns the tenant of a fork for which none was requested. Any tenant could fork the disk of a shared one, and its data
+    /// could never be destroyed, so that takes a request.
+    pub(crate) async fn inherit_tenant(&self, parent: &DiskTenant) -> Result<DiskTenant> {
+        let name = &parent.name;
+        if self.load_known_tenant(name, parent.id, Purpose::Operation).await?.is_shared {
+            return Err(EngineError::InvalidArgument(format!(
+                "the parent's tenant {name} is shared, so the fork needs --tenant: its owner's, or {name} for a disk that every \
+                 tenant may fork"
+            )));
+        }
+        Ok(parent.clone())
     }
 
     /// Returns the tenant `name` for a new disk. `parent` is `Some` for a fork, and has the tenant of its parent.

@@ -213,6 +213,7 @@ impl Exports {
             limits,
             store: self.config.store_name.clone(),
             io_totals: None,
+            tenant: disk.tenant().map(|tenant| tenant.name.to_string()),
         };
         let bind_export = async {
             match self.prepare_journal(&disk, &description).await {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 use wakedisk_api::ErrorKind;
-use wakedisk_engine::{AttachmentId, DiskName, EngineError};
+use wakedisk_engine::{AttachmentId, DiskName, EngineError, TenantName};
 use wakedisk_journal::WriteJournal;
 
 use crate::error::{HostError, HostResult};
@@ -16,6 +16,8 @@ use crate::sockets::ExportDescription;
 /// A process that is exiting releases its journals a moment after its socket directory.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The result of [`resume_exports`] waits this long for the key store.
+const KEY_STORE_WAIT: Duration = Duration::from_secs(1);
 
 /// Why an attempt has failed.
 enum Failure {
@@ -29,23 +31,23 @@ enum Failure {
     Skipped(String),
 }
 
-/// Lists the journals that this process is not using. The result returns once each has had one attempt; those that must
-/// be repeated continue in the background.
+/// Lists the journals that this process is not using. The result returns once each has had one attempt, or waits for
+/// the key store; those continue in the background.
 pub async fn resume_exports(exports: Arc<Exports>) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let (mut ids, served_ids) = (exports.sockets.list_journals().await?, exports.list_attachments());
     ids.retain(|id| !served_ids.contains(id) && exports.pending_resumptions.lock().insert(*id));
     let start_resumption = |attachment_id| {
-        let (attempt_guard, has_attempt_ended) = oneshot::channel::<()>();
-        exports.environment.spawn(resume_with_retries(exports.clone(), attachment_id, attempt_guard));
-        has_attempt_ended
+        let is_in_background = CancellationToken::new();
+        exports.environment.spawn(resume_with_retries(exports.clone(), attachment_id, is_in_background.clone()));
+        is_in_background.cancelled_owned()
     };
     let attempts = join_all(ids.into_iter().map(start_resumption));
     Ok(async { drop(attempts.await) })
 }
 
-async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId, attempt_guard: impl Send) {
-    let (mut attempt_guard, mut delay, mut logged_cause) = (Some(attempt_guard), FIRST_RETRY_DELAY, None);
-    while let Err(error) = resume_export(&exports, attachment_id).await {
+async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId, is_in_background: CancellationToken) {
+    let (_guard, mut delay, mut logged_cause) = (is_in_background.drop_guard_ref(), FIRST_RETRY_DELAY, None);
+    while let Err(error) = run_attempt(&exports, attachment_id, is_in_background.clone()).await {
         let error = error.into_api_error();
         let is_postponed = matches!(error.kind, ErrorKind::Busy | ErrorKind::KeyUnavailable);
         if logged_cause.replace(error.message.clone()).as_ref() != Some(&error.message) {
@@ -54,7 +56,9 @@ async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId,
         if !is_postponed {
             break;
         }
-        attempt_guard.take_if(|_| delay > FIRST_RETRY_DELAY * 8 || exports.engine.is_draining());
+        if delay > FIRST_RETRY_DELAY * 8 || exports.engine.is_draining() {
+            is_in_background.cancel();
+        }
         tokio::time::sleep(delay).await;
         delay = (delay * 2).min(MAX_RETRY_DELAY);
         exports.wait_until_not_draining().await;
@@ -64,7 +68,15 @@ async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId,
 
 /// Makes one attempt. It fails with `busy` or `key_unavailable` if a later one may succeed.
 pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) -> HostResult<()> {
-    match attempt_resumption(exports, attachment_id).await {
+    run_attempt(exports, attachment_id, CancellationToken::new()).await
+}
+
+async fn run_attempt(
+    exports: &Arc<Exports>,
+    attachment_id: AttachmentId,
+    is_in_background: CancellationToken,
+) -> HostResult<()> {
+    match attempt_resumption(exports, attachment_id, is_in_background).await {
         Ok(()) => Ok(()),
         Err(Failure::Postponed(cause)) => Err(HostError::new(ErrorKind::Busy, cause)),
         Err(Failure::MissingKey(cause)) => Err(HostError::new(ErrorKind::KeyUnavailable, cause)),
@@ -74,6 +86,13 @@ pub async fn resume_export(exports: &Arc<Exports>, attachment_id: AttachmentId) 
             exports.metrics.refused_resumptions.inc();
             Err(error)
         }
+    }
+}
+
+/// Removes the journal of `attachment_id`, if this process waits to resume it. The host is draining.
+pub async fn cancel_resumption(exports: &Exports, attachment_id: AttachmentId) {
+    if exports.pending_resumptions.lock().remove(&attachment_id) {
+        exports.remove_attachment(attachment_id).await;
     }
 }
 
@@ -106,13 +125,31 @@ pub(super) async fn open_journal(
     Ok(open.await.map_err(|error| error.to_string()))
 }
 
-async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId) -> Result<(), Failure> {
+/// Cancels `is_in_background` after `KEY_STORE_WAIT`.
+async fn wait_for_key_store(
+    exports: &Exports,
+    tenant: &TenantName,
+    is_in_background: &CancellationToken,
+) -> Result<(), EngineError> {
+    let mut read = std::pin::pin!(exports.engine.tenants.keys.preload_keys(tenant));
+    if let Ok(result) = tokio::time::timeout(KEY_STORE_WAIT, &mut read).await {
+        return result;
+    }
+    is_in_background.cancel();
+    read.await
+}
+
+async fn attempt_resumption(
+    exports: &Arc<Exports>,
+    attachment_id: AttachmentId,
+    is_in_background: CancellationToken,
+) -> Result<(), Failure> {
     check_not_draining(exports)?;
     if exports.list_exports().iter().any(|export| export.disk().attachment_id() == attachment_id) {
         return Ok(());
     }
     let journal = open_journal(exports, attachment_id).await.map_err(postpone_resumption)?.map_err(refuse_journal)?;
-    let ExportDescription { disk, options, limits, store, io_totals } =
+    let ExportDescription { disk, options, limits, store, io_totals, tenant } =
         serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
     if store != exports.config.store_name {
         let own_store = &exports.config.store_name;
@@ -120,9 +157,15 @@ async fn attempt_resumption(exports: &Arc<Exports>, attachment_id: AttachmentId)
         return Err(Failure::Skipped(cause));
     }
     let name: DiskName = disk.parse().map_err(refuse_journal)?;
+    let tenant: Option<TenantName> = tenant.as_deref().map(str::parse).transpose().map_err(refuse_journal)?;
     // The disk's lock is held meanwhile, so that no wake or sleep precedes the resumption.
     let resumption = exports.run_exclusively(&name, async move |exports, name| {
         let resume = async {
+            // This precedes the permit, for which the disks of other tenants wait.
+            if let Some(tenant) = &tenant {
+                let result = wait_for_key_store(&exports, tenant, &is_in_background).await;
+                result.map_err(|error| Failure::MissingKey(format!("disk {name}: {error}")))?;
+            }
             let _permit = exports.open_permits.acquire().await;
             check_not_draining(&exports)?;
             let disk = exports.engine.resume_disk(&name, journal).await.map_err(|error| {

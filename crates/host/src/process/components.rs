@@ -20,6 +20,8 @@ use crate::settings::Settings;
 use crate::settings::log_servers::create_server_connector;
 use crate::settings::log_stores::create_connector;
 
+/// While guests wait, the host starts after this long even if the key store has not responded.
+const KEY_STORE_RESTART_TIMEOUT: Duration = Duration::from_millis(500);
 /// The host starts after this long even if the cache device has not responded.
 const CACHE_OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -50,6 +52,7 @@ pub async fn start_daemon(
     };
     if inherited.is_none() && !directory.list_journals()?.is_empty() {
         engine.known_capabilities = directory.journals.read_capabilities(&settings.describe_store());
+        engine.key_store_start_timeout = KEY_STORE_RESTART_TIMEOUT;
     }
     enable_crash_attribution(&directory.journals.get_path())?;
     let sockets = Arc::new(UnixSockets::new(directory, settings.mount_socket.clone()));

@@ -9,8 +9,10 @@ use az::StrictAs;
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, Signal};
 use wakedisk_block::BlockDevice;
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, LOG_STORE_BUCKETS, LogServerConfig, StoreAccess, StoreConfig};
-use wakedisk_dev_store::Settings;
+use wakedisk_dev_cluster::{
+    Cluster, ClusterConfig, KEY_STORE_BUCKET, LOG_STORE_BUCKETS, LogServerConfig, StoreAccess, StoreConfig,
+};
+use wakedisk_dev_store::{Fault, FaultKind, Settings};
 use wakedisk_format::{SecretKey, TenantRecord, decode_object};
 use wakedisk_store::{Backend, PutCondition};
 
@@ -379,4 +381,70 @@ async fn host_refuses_a_key_store_with_a_mistyped_prefix() {
     assert!(error.contains(&expected), "{error}");
     let objects = read_objects(&cluster.get_key_store_access()).await;
     assert!(objects.iter().all(|(key, _)| !key.contains("typo")), "objects={objects:?}");
+}
+
+/// Restarts host 0 without the key of `acme`, after each of `names` has got a flush and an unflushed write.
+async fn restart_without_key(fixture: &Fixture, names: &[&str]) -> (Bytes, Bytes) {
+    let (host, key_store) = (fixture.get_host(0), fixture.cluster.get_key_store_access().connect().unwrap());
+    let (data, mut clients) = (generate_blocks(SECRET_MARKER, 1), Vec::new());
+    run_client(fixture, 0, "tenant create acme");
+    for name in names {
+        run_client(fixture, 0, &format!("create {name} --size 1G --tenant acme"));
+        let client = connect_disk(fixture, name, 0).await;
+        client.write_fua(0, data.clone()).await.unwrap();
+        client.write(0, generate_blocks(SECRET_MARKER, 1)).await.unwrap();
+        clients.push(client);
+    }
+    host.kill();
+    let record = key_store.get("tenants/acme", None).await.unwrap().bytes;
+    key_store.delete(&["tenants/acme".to_owned()]).await.unwrap();
+    host.restart().await.unwrap();
+    wait_until("the takeover", async || run_client(fixture, 1, &format!("status {}", names[0])).contains("key store"))
+        .await;
+    (data, record)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guests_that_wait_for_their_key_block_neither_a_purge_nor_a_drain() {
+    let fixture = start_fixture(create_config(2)).await;
+    let ((data, record), host) = (restart_without_key(&fixture, &["purged", "kept"]).await, fixture.get_host(0));
+    run_client(&fixture, 1, "delete purged --purge");
+    wait_until("the removal of one journal", async || host.list_journals().len() == 1).await;
+    assert_fails_with(&mut build_command(&fixture, 0, "drain"), "--discard-unflushed");
+    assert_eq!(host.list_journals().len(), 1);
+    for _ in 0..2 {
+        run_client(&fixture, 0, "drain --discard-unflushed");
+        assert_eq!(host.list_journals().len(), 0);
+    }
+
+    let key_store = fixture.cluster.get_key_store_access().connect().unwrap();
+    key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
+    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake kept")).status.success()).await;
+    assert_eq!(connect_disk(&fixture, "kept", 1).await.read(0, data.len()).await.unwrap(), data);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_serves_plaintext_guests_and_the_api_before_any_read_of_a_silent_key_store_has_failed() {
+    let fixture = start_fixture(create_config(1)).await;
+    let (host, control) = (fixture.get_host(0), fixture.get_store_control());
+    run_client(&fixture, 0, "tenant create acme");
+    let (data, mut guests) = (generate_blocks(PLAIN_MARKER, 1), Vec::new());
+    for (name, flag) in [("plain", ""), ("secret", " --tenant acme")] {
+        run_client(&fixture, 0, &format!("create {name} --size 1G{flag}"));
+        let attachment = host.client().wake_disk(name, &Default::default()).await.unwrap();
+        let client = connect_client(&attachment).await;
+        client.write(0, data.clone()).await.unwrap();
+        guests.push((attachment, client));
+    }
+    control.add_fault(&Fault::new(FaultKind::DropRequest).with_bucket(KEY_STORE_BUCKET)).await.unwrap();
+    host.restart().await.unwrap();
+    let log = host.get_process().read_log_tail();
+    assert!(log.contains("within 500ms"), "{log}");
+    let find_line = |text: &str| log.find(text).unwrap_or(usize::MAX);
+    assert!(find_line("host is ready") < find_line("disk was not resumed"), "{log}");
+    assert_eq!(connect_client(&guests[0].0).await.read(0, data.len()).await.unwrap(), data);
+
+    control.clear_faults().await.unwrap();
+    wait_until_resumed(&fixture, &guests[1].0).await;
+    assert_eq!(connect_client(&guests[1].0).await.read(0, data.len()).await.unwrap(), data);
 }

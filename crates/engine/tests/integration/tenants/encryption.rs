@@ -95,6 +95,12 @@ async fn forks_of_a_shared_base_share_its_packs_and_cache_entries() {
     for tenant in ["second", "images"] {
         assert!(matches!(host.fork_for_tenant("copy", "first", Some(tenant)).await, Err(EngineError::Conflict(_))));
     }
+    let error = host.fork_for_tenant("copy", "base", None).await.err();
+    assert!(
+        matches!(&error, Some(EngineError::InvalidArgument(text)) if text.contains("is shared")),
+        "error={error:?}"
+    );
+    host.fork_for_tenant("second-base", "base", Some("images")).await.unwrap();
     let copy = host.fork_for_tenant("copy", "first", None).await.unwrap().disk;
     assert_eq!(copy.details.tenant, Some(parse_name("first")));
     assert!(matches!(host.create_tenant_disk("copy", None).await, Err(EngineError::AlreadyExists(_))));

@@ -10,11 +10,11 @@ use wakedisk_api::{
     ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, ErrorKind, PurgeRequest,
     UndeleteRequest,
 };
-use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey};
+use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError};
 
 use super::Routes;
 use super::disks::describe_creation;
-use super::extract::{JsonBody, NamePath, QueryParameters, parse_new_name};
+use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_new_name};
 use crate::auth::restrictions::Restrictions;
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
@@ -69,11 +69,12 @@ async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath
 async fn purge_disk(
     State(daemon): State<Arc<Daemon>>,
     NamePath(name): NamePath,
+    origin: Origin,
     Extension(principal): Extension<Principal>,
     JsonBody(PurgeRequest { id, damaged }): JsonBody<PurgeRequest>,
 ) -> HostResult<StatusCode> {
     match (id.map(parse_disk_id).transpose()?, damaged) {
-        (id, false) => daemon.run_with_timeout(daemon.engine.purge_disk(&name, id)).await?,
+        (id, false) => daemon.run_with_timeout(purge_or_forward(&daemon, &name, id, origin)).await?,
         (None, true) if Restrictions::get_current().version().is_some() => {
             return Err(HostError::invalid_argument(
                 "a damaged head has no version: send a deadline with damaged=true",
@@ -92,6 +93,25 @@ async fn purge_disk(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// A disk whose guest waits for its key cannot be slept first. Only the host from which it was taken over can tell whether
+/// it still serves that guest, or has restarted and waits to resume it.
+async fn purge_or_forward(daemon: &Daemon, name: &DiskName, id: Option<DiskId>, origin: Origin) -> HostResult<()> {
+    let result = daemon.engine.purge_disk(name, id).await;
+    if matches!(result, Err(EngineError::Conflict(_)))
+        && !origin.is_forwarded
+        && let Ok(info) = daemon.engine.get_disk_info(name).await
+        && info.details.tenant.is_some()
+        && let Some(holder) = info.details.interrupted_holder.map(|last| last.holder)
+        && holder.host_name != daemon.name
+        && let Ok((host, log_id)) = daemon.find_named_host(&holder.host_name).await
+        && host.api_url == holder.api_url
+    {
+        let (client, id) = (daemon.get_forwarding_client(&host.api_url, log_id)?, id.map(|id| id.to_string()));
+        return client.purge_disk(name.as_str(), id.as_deref()).await.map_err(HostError::from_listed_host);
+    }
+    Ok(result?)
+}
+
 /// Delete or purge a disk
 ///
 /// The same as `POST /v1/disks/{name}/delete` and `/purge`.
@@ -100,11 +120,12 @@ async fn purge_disk(
 async fn delete_or_purge_disk(
     daemon: State<Arc<Daemon>>,
     name: NamePath,
+    origin: Origin,
     principal: Extension<Principal>,
     QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
 ) -> HostResult<StatusCode> {
     match (purge, id) {
-        (true, id) => purge_disk(daemon, name, principal, JsonBody(PurgeRequest { id, damaged: false })).await,
+        (true, id) => purge_disk(daemon, name, origin, principal, JsonBody(PurgeRequest { id, damaged: false })).await,
         (false, None) => delete_disk(daemon, name).await,
         (false, Some(_)) => Err(HostError::invalid_argument("id is valid only with purge=true")),
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, Client, DrainQuery, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE};
@@ -18,6 +18,7 @@ use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
 use crate::export::exports::Exports;
+use crate::export::resumption::cancel_resumption;
 
 /// How often a drain checks whether a crashed process of this host has been taken over.
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -186,11 +187,34 @@ async fn drain_earlier_processes(
             Err(HostError::HeldElsewhere { .. } | HostError::Other(ApiError { kind: ErrorKind::NotFound, .. })) => {
                 return Ok(None);
             }
+            Err(HostError::Other(ApiError { kind: ErrorKind::KeyUnavailable, .. })) => {
+                let result = leave_held_disk(daemon, info, own.find_attachment(info), query).await;
+                return result.map(|()| None).map_err(|error| describe_failure(&info.name, error));
+            }
             Err(error) => return Err(describe_failure(&info.name, error)),
         }
         tokio::time::sleep(TAKEOVER_POLL_INTERVAL).await;
     };
     join_all(own.disks.iter().map(&end_attachment)).await.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// The disk's flushes wait for their key in the bucket, so only its unflushed writes depend on this host.
+async fn leave_held_disk(
+    daemon: &Daemon,
+    info: &DiskInfo,
+    attachment_id: Option<AttachmentId>,
+    query: DrainQuery,
+) -> HostResult<()> {
+    if !query.discard_unflushed && !info.details.is_quiesced {
+        let message = format!(
+            "disk {} may lack writes that its guest had not flushed, and its key is unavailable: restore the key and undo the \
+             drain, or accept the last flush with `wakedisk drain --discard-unflushed`",
+            info.name
+        );
+        return Err(HostError::new(ErrorKind::UnflushedWrites, message));
+    }
+    OptionFuture::from(attachment_id.map(|id| cancel_resumption(&daemon.exports, id))).await;
+    Ok(())
 }
 
 /// Undo the drain of this host

@@ -58,8 +58,10 @@ async fn target_encrypts_the_disks_of_tenants_with_its_own_keys() {
     pair.source().process.crash();
     pair.assert_points("acme", &[&first, &second]).await;
     pair.assert_points("fork", &[&fork]).await;
-    target.restore_backup("acme", &BackupRestoreRequest::default()).await.unwrap();
-    assert_eq!(target.get_disk_status("acme").await.unwrap().disk.tenant.as_deref(), Some("acme"));
+    for name in ["acme", "base"] {
+        target.restore_backup(name, &BackupRestoreRequest::default()).await.unwrap();
+        assert_eq!(target.get_disk_status(name).await.unwrap().disk.tenant.as_deref(), Some(name));
+    }
 }
 
 #[tokio::test(start_paused = true)]
