@@ -36,6 +36,11 @@ impl Engine {
                 cache_stall.as_secs_f64(),
             ),
             Metric::from_gauge("cache_bytes", "Data in the local cache", cache.used_bytes as f64),
+            Metric::from_gauge(
+                "page_cache_bytes",
+                "Decoded index pages in memory",
+                self.packs.pages.get_memory_size() as f64,
+            ),
             Metric::from_gauge("prefetch_window_bytes", "The most prefetched data that may be in flight", window_bytes),
         ]);
         metrics.extend(self.tenants.keys.get_metrics());

@@ -89,7 +89,9 @@ pub(crate) async fn run_cache_erasure(collector: Arc<Collector>, eraser: CacheEr
     let mut audited_id = collector.environment.generate_id();
     for poll_count in 1_u64.. {
         sleep(POLL_INTERVAL).await;
-        disk_ids.append(&mut read_new_notices(&collector, &mut seen).await);
+        let mut purged_ids = read_new_notices(&collector, &mut seen).await;
+        collector.packs.pages.remove_disk_pages(&purged_ids);
+        disk_ids.append(&mut purged_ids);
         if poll_count.is_multiple_of(POLLS_PER_AUDIT)
             && let Some(disk_id) = eraser.find_next_disk(audited_id).await
         {

@@ -1,13 +1,16 @@
 //! Loads pages of metadata: from memory, where they are decoded, then from the local cache, then from the store.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
-use wakedisk_format::{AccessHistory, ChangeSet, Directory, FormatError, Location, RunUsage, StoredPage, decode_page};
+use wakedisk_format::{
+    AccessHistory, ChangeSet, Directory, DiskId, FormatError, Location, RunUsage, StoredPage, decode_page,
+};
 use wakedisk_store::Requester;
 
 use super::fetcher::{Fetcher, MAX_INLINE_DECODE_COUNT};
@@ -107,6 +110,17 @@ impl PageCache {
 
     pub fn remove_page(&self, location: Location) {
         self.pages.remove(&location);
+    }
+
+    /// Removes the decoded pages in the packs of `disk_ids`. A fork that still needs one decodes it again.
+    pub fn remove_disk_pages(&self, disk_ids: &BTreeSet<DiskId>) {
+        if !disk_ids.is_empty() {
+            self.pages.retain(|location, _| !disk_ids.contains(&location.pack.disk_id));
+        }
+    }
+
+    pub fn get_memory_size(&self) -> u64 {
+        self.pages.weight()
     }
 
     pub async fn load_page<T: Page>(

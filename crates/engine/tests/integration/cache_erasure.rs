@@ -58,6 +58,20 @@ async fn purge_erases_a_disk_on_every_host_within_two_minutes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purge_frees_the_decoded_pages_of_only_that_disk() {
+    let cluster = Cluster::with_cache(CAPACITY);
+    let host = cluster.start_collecting_host().await;
+    read_disk(&host, "kept", &host.create_filled_disk("kept", BLOCK_COUNT).await).await;
+    sleep_seconds(120).await;
+    let expected_size = host.get_metric("page_cache_bytes");
+    read_disk(&host, "purged", &host.create_filled_disk("purged", BLOCK_COUNT).await).await;
+    assert!(0.0 < expected_size && expected_size < host.get_metric("page_cache_bytes"));
+    host.delete_disk("purged").await;
+    sleep_seconds(120).await;
+    assert_eq!(host.get_metric("page_cache_bytes"), expected_size);
+}
+
+#[tokio::test(start_paused = true)]
 async fn forks_keep_what_they_share_of_a_purged_parent_until_their_own_purge() {
     for fork_names in [&["fork"][..], &["fork", "sibling"]] {
         let mut cluster = Cluster::with_cache(CAPACITY);

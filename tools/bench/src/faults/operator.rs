@@ -15,7 +15,9 @@ use rand::{random_bool, random_range};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{AUTO_HOST, ApiError, Attachment, Client, DiskState, ErrorKind, UndeleteRequest, WakeRequest};
+use wakedisk_api::{
+    AUTO_HOST, ApiError, Attachment, Client, DiskState, ErrorKind, LabelUpdate, ListQuery, UndeleteRequest, WakeRequest,
+};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice, BlockError};
 use wakedisk_workload::{BlockContent, Compressibility, Payload};
 
@@ -28,6 +30,7 @@ const BLOCK_COUNT: usize = 4;
 /// Only these may fail with `unflushed_writes`.
 const VERBS_THAT_NEED_WRITES: [&str; 3] = ["sleep", "resize", "snapshot_create"];
 const SNAPSHOT_NAMES: [&str; 2] = ["a", "b"];
+const LABEL_KEY: &str = "step";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 const HOST_LISTING_INTERVAL: Duration = Duration::from_secs(5);
@@ -162,6 +165,9 @@ impl Operator {
                 _ => self.run_guest(None).await?,
             }
             self.check_snapshot_list().await?;
+            if random_bool(0.3) {
+                self.check_listings().await?;
+            }
         }
         self.run_guest(None).await?;
         self.sleep_disk().await
@@ -338,6 +344,24 @@ impl Operator {
         let actual = BTreeMap::from_iter(list.snapshots.iter().map(|snapshot| (&*snapshot.name, snapshot.size)));
         let expected = BTreeMap::from_iter(self.snapshots.iter().map(|(name, state)| (*name, state.size)));
         ensure!(actual == expected, "the snapshots and their sizes are {actual:?}, expected {expected:?}");
+        Ok(())
+    }
+
+    /// Gives the disk a new label. The listings of that label and of the operator's names must then have exactly this disk.
+    async fn check_listings(&self) -> Result<()> {
+        let (name, (key, value)) = (self.get_name(), (LABEL_KEY.to_owned(), rand::random::<u64>().to_string()));
+        let update = LabelUpdate { labels: [(key.clone(), Some(value.clone()))].into() };
+        self.repeat_request("label", None, async |client| client.update_labels(&name, &update).await).await?;
+        let queries = [
+            ListQuery { labels: vec![(key, value)], ..ListQuery::default() },
+            ListQuery { prefix: Some(format!("operator-{}-", self.id)), ..ListQuery::default() },
+        ];
+        for query in queries {
+            let list = async |client: &Client| client.find_all_disks(query.clone()).await;
+            let disks = self.repeat_request("list", None, list).await?.context("no response")?;
+            let names = Vec::from_iter(disks.into_iter().map(|disk| disk.name));
+            ensure!(names == [name.as_str()], "the listing of {query:?} has {names:?}, expected only {name}");
+        }
         Ok(())
     }
 
