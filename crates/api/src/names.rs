@@ -21,7 +21,7 @@ pub struct NameBatch {
 }
 
 impl Client {
-    /// Returns the sorted names that start with `prefix`. They include those of unfinished creations.
+    /// Returns the sorted names that start with `prefix`.
     pub async fn list_disk_names(&self, prefix: &str) -> Result<Vec<String>, ApiError> {
         let query = NameQuery { prefix: (!prefix.is_empty()).then(|| prefix.to_owned()) };
         let (request, mut names) = (self.build_request(Method::GET, "/v1/disk-names").query(&query), Vec::new());

@@ -333,7 +333,7 @@ impl Engine {
         });
         let manager = Arc::new_cyclic(|this| DiskManager {
             quotas,
-            catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone()),
+            catalog: Catalog::new(heads.clone(), descriptors.clone(), index.clone(), supervisor.clone()),
             creator: HeadCreator::new(
                 config.clone(),
                 environment.clone(),

@@ -328,7 +328,7 @@ impl HeadStore {
         protocol::head::prepare_creation(&mut head);
         let object_key = keys::format_head_key(&key);
         let body = self.encode_head(&object_key, &head);
-        let copy_count = self.hedges.choose_write_copy_count(requester.class, &object_key, body.len() as u64);
+        let copy_count = self.hedges.choose_creation_copy_count(requester.class, &object_key, body.len() as u64);
         let outcome = self.store.create_hedged(requester, &object_key, body.clone(), copy_count).await;
         let mut write = interpret_outcome(key, head, &body, outcome)?;
         if let HeadWrite::Written(stored) = &mut write {
@@ -380,6 +380,9 @@ impl HeadStore {
         let copy_count = match head.state {
             // No guest waits for a deletion.
             DiskState::Deleted | DiskState::SoftDeleted => 1,
+            DiskState::Live if current.head.state == DiskState::Creating => {
+                self.hedges.choose_creation_copy_count(requester.class, &object_key, body.len() as u64)
+            }
             _ => self.hedges.choose_write_copy_count(requester.class, &object_key, body.len() as u64),
         };
         let swap = self.store.swap_hedged(requester, &object_key, &current.etag, body.clone(), copy_count);

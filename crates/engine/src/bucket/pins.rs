@@ -58,7 +58,7 @@ impl PinStore<'_> {
     /// Unlike [`Self::write_pin`], a late duplicate of this PUT overwrites nothing, so no listing omits the pin.
     pub async fn create_pin(self, pin: PinId, body: &Pin, hedges: Option<&HedgeBudget>) {
         let key = keys::format_pin_key(pin);
-        let copy_count = hedges.map_or(1, |hedges| hedges.choose_write_copy_count(self.requester.class, &key, 0));
+        let copy_count = hedges.map_or(1, |hedges| hedges.choose_creation_copy_count(self.requester.class, &key, 0));
         self.store.create_hedged(self.requester, &key, encode_object(&key, body), copy_count).await;
     }
 

@@ -27,8 +27,8 @@ use wakedisk_store::{Class, Environment, Requester, Store};
 pub use self::parts::{FsckFindings, FsckPart};
 use self::runs::{RunCell, RunCheck};
 use crate::bucket::{
-    AuditedKey, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores, SnapshotQuery,
-    StoredHead,
+    AttributeEntries, AuditedKey, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores,
+    SnapshotQuery, StoredHead,
 };
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
@@ -125,6 +125,8 @@ struct Checker<'a> {
     /// The snapshots of live disks that a fork's check has found, together with the pins of their ancestors.
     intact_parents: BoundedMap<(DiskId, SnapshotId), ()>,
     findings: Mutex<FsckFindings>,
+    /// Those that are still to be checked.
+    attribute_entries: Mutex<AttributeEntries>,
     /// The checkpoint table of each log that a head names.
     tables: Mutex<BTreeMap<LogId, Arc<OnceCell<Result<CheckpointTable>>>>>,
 }
@@ -184,7 +186,10 @@ impl Checker<'_> {
             self.findings.lock().add_head(&stored);
             let _permits = self.disk_permits.acquire_many(count_permits(&stored.head)).await;
             let (report, index_problem) =
-                futures::join!(self.check_stable_head(stored.clone()), self.check_entries(row, &stored));
+                futures::join!(self.check_stable_head(stored.clone()), self.check_entries(row, &stored, false));
+            if index_problem.is_none() && !self.is_index_repaired && self.fsck.index.is_complete() {
+                self.attribute_entries.lock().add_head(&stored);
+            }
             report.map(|report| FsckReport {
                 problems: report.problems.into_iter().chain(index_problem).collect(),
                 ..report
@@ -203,7 +208,12 @@ impl Checker<'_> {
     }
 
     /// Returns a problem if an index lacks the current head `stored`.
-    async fn check_entries(&self, row: &AuditedKey, stored: &StoredHead) -> Option<String> {
+    async fn check_entries(
+        &self,
+        row: &AuditedKey,
+        stored: &StoredHead,
+        are_attributes_checked: bool,
+    ) -> Option<String> {
         let Fsck { index, heads, descriptors, .. } = self.fsck;
         if !index.is_complete() {
             return None;
@@ -211,7 +221,7 @@ impl Checker<'_> {
             index.rebuild_entries(REQUESTER, row, Some(stored)).await;
             return None;
         }
-        let prefix = index.find_missing_entry(REQUESTER, row, stored, descriptors).await?;
+        let prefix = index.find_missing_entry(REQUESTER, row, stored, descriptors, are_attributes_checked).await?;
         (heads.read_head(REQUESTER, &row.key).await.ok()?? == *stored)
             .then(|| format!("the index {prefix} lacks it, so listings omit it; run `wakedisk fsck --repair-index`"))
     }
@@ -434,6 +444,7 @@ impl<'a> Checker<'a> {
             intact_chains: create_bounded_map(MAX_REMEMBERED_CHAIN_COUNT),
             intact_parents: create_bounded_map(MAX_REMEMBERED_CHAIN_COUNT),
             findings: Mutex::default(),
+            attribute_entries: Mutex::default(),
             tables: Mutex::default(),
         }
     }

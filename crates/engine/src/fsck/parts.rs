@@ -20,6 +20,8 @@ const CONCURRENT_LOG_COUNT: usize = 4;
 /// Pages whose disks are being checked, or wait for it.
 const CONCURRENT_CHECKED_PAGE_COUNT: usize = 16;
 pub(super) const CONCURRENT_PAGE_COUNT: usize = 64;
+/// The entries of labels and tenants that are checked together. The more they are, the more of them one LIST covers.
+const MAX_PENDING_ENTRY_COUNT: usize = 1 << 16;
 /// A part has a multiple of about this many live disks. Fewer take less time than their division.
 const PART_GRANULARITY: usize = 250;
 
@@ -121,9 +123,18 @@ impl Fsck {
         };
         let are_all_names_listed =
             options.are_all_names_listed || options.is_index_repaired || !self.index.is_complete();
+        let check_attributes = async || {
+            let expected = std::mem::take(&mut *checker.attribute_entries.lock());
+            let keys = self.index.find_absent_entries(REQUESTER, expected).await;
+            let problems = self.find_unindexed_heads(keys, options).await;
+            report.lock().add_report(FsckReport { problems, ..FsckReport::default() });
+        };
         let check_page = async |range: KeyRange| {
             let (rows, page) = self.list_checked_page(&range, are_all_names_listed).await;
             join_all(rows.iter().map(&check_row)).await;
+            if checker.attribute_entries.lock().get_entry_count() >= MAX_PENDING_ENTRY_COUNT {
+                check_attributes().await;
+            }
             Ok(page)
         };
         match &options.name {
@@ -133,6 +144,7 @@ impl Fsck {
                 scan_pages(range, CONCURRENT_CHECKED_PAGE_COUNT, &check_page).await?;
             }
         }
+        check_attributes().await;
         Ok(checker.findings.into_inner())
     }
 
@@ -173,13 +185,13 @@ impl Fsck {
         Ok(())
     }
 
-    /// Returns a problem for each of `keys` that an index lacks. They own packs or pins, and no part has listed them.
+    /// Returns a problem for each of `keys` that an index lacks.
     async fn find_unindexed_heads(&self, keys: Vec<DiskKey>, options: &FsckOptions) -> Vec<String> {
         let checker = Checker::new(self, options);
         let check_key = async |key: DiskKey| {
             let stored = self.heads.read_head(REQUESTER, &key).await.ok()??;
             let row = AuditedKey { key, is_unfinished: true, listed_indexes: Vec::new(), next_key: None };
-            Some(format!("disk {}: {}", row.key.name, checker.check_entries(&row, &stored).await?))
+            Some(format!("disk {}: {}", row.key.name, checker.check_entries(&row, &stored, true).await?))
         };
         let checks = stream::iter(BTreeSet::from_iter(keys)).map(&check_key).buffered(CONCURRENT_DISK_COUNT);
         checks.filter_map(std::future::ready).collect().boxed().await

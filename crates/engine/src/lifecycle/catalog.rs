@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, mpsc};
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, LogId, ReleaseReason};
 use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
@@ -22,6 +23,7 @@ use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::util::precondition::DiskVersion;
+use crate::util::supervisor::Supervisor;
 use crate::util::tenant_scope::check_head_tenant;
 
 const REQUESTER: Requester = Requester { class: Class::Scan, owner: 0 };
@@ -84,6 +86,7 @@ pub struct Catalog {
     pub(super) heads: Arc<HeadStore>,
     descriptors: Arc<DescriptorStore>,
     index: Arc<HeadIndex>,
+    supervisor: Arc<Supervisor>,
     head_cache: HeadCache,
 }
 
@@ -98,9 +101,34 @@ fn skip_damaged<T>(result: Result<T>, name: &DiskName, damaged_names: &mut BTree
     }
 }
 
+/// Returns the names of those `keys` whose heads are live, damaged or lost. Rule `ConfirmEntryByHead`: a late PUT can
+/// create the entry of any deleted head again.
+async fn select_live_names(heads: Arc<HeadStore>, keys: Vec<DiskKey>, is_finalized: bool) -> Result<Vec<DiskName>> {
+    let listed = match is_finalized && keys.len() >= MIN_HEADS_PER_LIST {
+        true => heads.list_selected_heads(REQUESTER, &Vec::from_iter(&keys)).await,
+        false => BTreeMap::new(),
+    };
+    let (live_keys, other_keys): (Vec<_>, Vec<_>) =
+        keys.into_iter().partition(|key| listed.get(key).is_some_and(|listed| listed.is_live));
+    let read_head =
+        async |key: &DiskKey| heads.commit_if_linked(REQUESTER, heads.read_existing_head(REQUESTER, key).await?).await;
+    let select_name = async |key: DiskKey| match Box::pin(read_head(&key)).await {
+        Ok(stored) => Ok((stored.head.state == DiskState::Live).then_some(stored.key.name)),
+        Err(EngineError::Damaged(_)) => Ok(Some(key.name)),
+        Err(error) => Err(error),
+    };
+    let other_names = try_join_all(other_keys.into_iter().map(&select_name)).await?;
+    Ok(live_keys.into_iter().map(|key| key.name).chain(other_names.into_iter().flatten()).collect())
+}
+
 impl Catalog {
-    pub(crate) fn new(heads: Arc<HeadStore>, descriptors: Arc<DescriptorStore>, index: Arc<HeadIndex>) -> Self {
-        Self { heads, descriptors, index, head_cache: HeadCache::new() }
+    pub(crate) fn new(
+        heads: Arc<HeadStore>,
+        descriptors: Arc<DescriptorStore>,
+        index: Arc<HeadIndex>,
+        supervisor: Arc<Supervisor>,
+    ) -> Self {
+        Self { heads, descriptors, index, supervisor, head_cache: HeadCache::new() }
     }
 
     async fn read_descriptor(&self, log_id: LogId, reads: &DescriptorReads) -> Result<StoredDescriptor> {
@@ -167,33 +195,29 @@ impl Catalog {
         name_prefix: &str,
         consume: impl Fn(Vec<DiskName>) -> F,
     ) -> Result<()> {
-        let process_page = async |range: KeyRange| {
-            let page = self.index.list_page(REQUESTER, IndexKind::Live, &range, MAX_KEYS_PER_REQUEST).await;
-            consume(self.select_live_names(&page.keys).await?).await;
-            Ok(page)
+        // The scan of the index does not wait for the confirmations, and those run on several threads.
+        let (sender, mut receiver) = mpsc::channel(CONCURRENT_PAGE_COUNT);
+        let scan_index = async move {
+            let process_page = async |range: KeyRange| {
+                let page = self.index.list_page(REQUESTER, IndexKind::Live, &range, MAX_KEYS_PER_REQUEST).await;
+                drop(sender.send(page.keys.clone()).await);
+                Ok(page)
+            };
+            scan_pages(KeyRange::from_prefix(name_prefix), CONCURRENT_PAGE_COUNT, &process_page).await
         };
-        scan_pages(KeyRange::from_prefix(name_prefix), CONCURRENT_PAGE_COUNT, &process_page).await
-    }
-
-    /// Returns the names of those `keys` whose heads are live, damaged or lost. Rule `ConfirmEntryByHead`: a late PUT can
-    /// create the entry of any deleted head again.
-    async fn select_live_names(&self, keys: &[DiskKey]) -> Result<Vec<DiskName>> {
-        let listed = match self.index.is_complete() && keys.len() >= MIN_HEADS_PER_LIST {
-            true => self.heads.list_selected_heads(REQUESTER, &Vec::from_iter(keys)).await,
-            false => BTreeMap::new(),
+        let confirm_page = |keys: Vec<DiskKey>| {
+            self.supervisor
+                .run_in_task("name scan", select_live_names(self.heads.clone(), keys, self.index.is_complete()))
         };
-        let (live_keys, other_keys): (Vec<_>, Vec<_>) =
-            keys.iter().partition(|key| listed.get(key).is_some_and(|listed| listed.is_live));
-        let read_head = async |key: &DiskKey| {
-            self.heads.commit_if_linked(REQUESTER, self.heads.read_existing_head(REQUESTER, key).await?).await
+        let pages = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let mut batches = pages.map(confirm_page).buffer_unordered(CONCURRENT_PAGE_COUNT).boxed();
+        let consume_batches = async move {
+            while let Some(names) = batches.try_next().await? {
+                consume(names).await;
+            }
+            Ok(())
         };
-        let select_name = async |key: &DiskKey| match Box::pin(read_head(key)).await {
-            Ok(stored) => Ok((stored.head.state == DiskState::Live).then_some(stored.key.name)),
-            Err(EngineError::Damaged(_)) => Ok(Some(key.name.clone())),
-            Err(error) => Err(error),
-        };
-        let other_names = try_join_all(other_keys.into_iter().map(&select_name)).await?;
-        Ok(live_keys.into_iter().map(|key| key.name.clone()).chain(other_names.into_iter().flatten()).collect())
+        futures::try_join!(scan_index.boxed(), consume_batches).map(drop)
     }
 
     /// Lists the soft-deleted disks among the heads of one LIST. A page can be empty without being the last.

@@ -29,8 +29,9 @@ const MIN_UNCONGESTED_WINDOW: f64 = (48 << 20) as f64;
 const CREDIT_PER_START: usize = 32;
 const MAX_START_CREDIT: usize = 600;
 const MAX_CREDITED_BYTES: u64 = 64 << 10;
-/// Further copies of PUTs, per second and at once. Each `BYTES_PER_WRITE_TOKEN` count as another.
-const WRITE_HEDGE_LIMIT: f64 = 600.0;
+/// Further copies of PUTs. Each `BYTES_PER_WRITE_TOKEN` count as another.
+const WRITE_HEDGES_PER_SECOND: f64 = 750.0;
+const MAX_WRITE_HEDGE_BURST: f64 = 600.0;
 const BYTES_PER_WRITE_TOKEN: f64 = (64 << 10) as f64;
 const MAX_HEDGED_WRITE_BYTES: u64 = 256 << 10;
 /// The further copies per second that all hosts together send to one directory: under half of S3's limits for a prefix.
@@ -39,15 +40,6 @@ const DIRECTORY_WRITE_HEDGES_PER_SECOND: f64 = 1000.0;
 /// Suffices for one operation.
 const DIRECTORY_HEDGE_BURST: f64 = 24.0;
 const MAX_DIRECTORY_COUNT: u64 = 1024;
-
-tokio::task_local! {
-    static ARE_WRITES_HEDGED: bool;
-}
-
-/// Runs `operation`. Unless `is_hedged`, it sends one copy of each PUT.
-pub(crate) fn scope_write_hedging<F: Future>(is_hedged: bool, operation: F) -> impl Future<Output = F::Output> {
-    ARE_WRITES_HEDGED.scope(is_hedged, operation)
-}
 
 pub(crate) struct HedgeBudget {
     store: Arc<Store>,
@@ -73,7 +65,7 @@ impl HedgeBudget {
             hedges: Mutex::new(TokenBucket::new(HEDGES_PER_SECOND, MAX_HEDGE_BURST)),
             start_credit: AtomicUsize::new(0),
             write_hedge_count: config.write_hedge_count,
-            write_hedges: Mutex::new(TokenBucket::new(WRITE_HEDGE_LIMIT, WRITE_HEDGE_LIMIT)),
+            write_hedges: Mutex::new(TokenBucket::new(WRITE_HEDGES_PER_SECOND, MAX_WRITE_HEDGE_BURST)),
             host_count: AtomicUsize::new(1),
             directory_hedges: create_bounded_map(MAX_DIRECTORY_COUNT),
         })
@@ -110,12 +102,20 @@ impl HedgeBudget {
 
     /// Returns how many identical PUTs to send for writing `byte_count` bytes to `key`.
     pub fn choose_write_copy_count(&self, class: Class, key: &str, byte_count: u64) -> usize {
-        let is_awaited = class.is_operation() && ARE_WRITES_HEDGED.try_get().unwrap_or(true);
-        if !is_awaited || byte_count > MAX_HEDGED_WRITE_BYTES || !self.store.is_write_hedging_useful() {
+        self.take_write_copies(class, key, byte_count, self.write_hedge_count)
+    }
+
+    /// Like [`Self::choose_write_copy_count`], with one more copy, for the three consecutive PUTs that create a fork.
+    pub fn choose_creation_copy_count(&self, class: Class, key: &str, byte_count: u64) -> usize {
+        self.take_write_copies(class, key, byte_count, self.write_hedge_count + usize::from(self.write_hedge_count > 1))
+    }
+
+    fn take_write_copies(&self, class: Class, key: &str, byte_count: u64, max_count: usize) -> usize {
+        if !class.is_operation() || byte_count > MAX_HEDGED_WRITE_BYTES || !self.store.is_write_hedging_useful() {
             return 1;
         }
         let copy_cost = (1.0 + byte_count as f64 / BYTES_PER_WRITE_TOKEN) * self.get_congestion_factor();
-        let max_count = self.take_directory_copies(key, Direction::Write, self.write_hedge_count);
+        let max_count = self.take_directory_copies(key, Direction::Write, max_count);
         take_whole_copies(&mut self.write_hedges.lock(), max_count, copy_cost)
     }
 

@@ -205,7 +205,7 @@ async fn collects_what_a_late_copy_has_created_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lifetime_sends_copies_only_of_the_puts_of_its_start() {
+async fn lifetime_sends_copies_only_of_the_puts_of_its_start_and_sleep() {
     const LIFETIME_COUNT: usize = 100;
     let cluster = Cluster::with_cache(64 << 20);
     let (_, image) = start_cold_host(&cluster).await;
@@ -228,8 +228,8 @@ async fn lifetime_sends_copies_only_of_the_puts_of_its_start() {
         let directory = if key.starts_with("heads/parent") { "parent" } else { key.split('/').next().unwrap() };
         *counts.entry(format!("{method:?} {directory}")).or_default() += 1;
     }
-    // Three copies of the reservation and of the commit, and one of the sleep, the purge and the final tombstone.
-    let expected_counts = [("heads", 9), ("live", 3), ("pins", 3), ("held", 1), ("packs", 1), ("deleted", 1)];
+    // Four copies of the reservation and of the commit, three of the sleep, and one of the purge and the final tombstone.
+    let expected_counts = [("heads", 13), ("live", 3), ("pins", 4), ("held", 1), ("packs", 3), ("deleted", 1)];
     for (directory, expected_count) in expected_counts {
         assert_eq!(counts[&format!("Put {directory}")] / LIFETIME_COUNT, expected_count, "counts={counts:?}");
     }

@@ -152,13 +152,14 @@ impl HeadIndex {
     }
 
     /// Returns the prefix of an index that lacks an entry of `stored`, which the caller has read after `row`. That is no
-    /// problem if the head has changed since.
+    /// problem if the head has changed since. It omits the indexes of labels and tenants unless `are_attributes_checked`.
     pub async fn find_missing_entry(
         &self,
         requester: Requester,
         row: &AuditedKey,
         stored: &StoredHead,
         descriptors: &DescriptorStore,
+        are_attributes_checked: bool,
     ) -> Option<&'static str> {
         let is_optional = stored.head.state == DiskState::Creating || stored.head.successor.is_some();
         if let Some(kind) =
@@ -167,7 +168,7 @@ impl HeadIndex {
         {
             return Some(kind.get_prefix());
         }
-        if !is_optional {
+        if !is_optional && are_attributes_checked {
             let (label_entries, tenant_entry) = futures::join!(
                 self.find_missing_label_entries(requester, stored),
                 self.find_missing_tenant_entry(requester, stored)

@@ -2,6 +2,7 @@
 //!
 //! An entry only says where to look: a read of the head decides, and the absence of an entry justifies no deletion.
 
+mod attributes;
 mod audit;
 mod head_writes;
 mod holders;
@@ -14,6 +15,7 @@ use wakedisk_format::TenantName;
 use wakedisk_format::keys::{IndexKind, TenantIndex};
 use wakedisk_store::{ListPage, MAX_KEYS_PER_REQUEST, Requester, Store};
 
+pub(crate) use self::attributes::AttributeEntries;
 pub(crate) use self::audit::AuditedKey;
 use self::head_writes::{get_required_index, needs_tenant_entry};
 pub(crate) use self::name_page::NamePage;

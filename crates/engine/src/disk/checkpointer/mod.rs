@@ -38,7 +38,6 @@ use crate::error::{EngineError, Result};
 use crate::log::OwnLogs;
 use crate::metrics::Counters;
 use crate::pacing::checkpoints::CheckpointBudget;
-use crate::pacing::hedging::scope_write_hedging;
 use crate::packs::PackStore;
 use crate::packs::manifest::Manifest;
 use crate::packs::rewrite::{UnflushedExtents, select_unchanged};
@@ -197,13 +196,7 @@ impl Checkpointer {
             Request::ReleaseProvisionally(version, scope, reply) => {
                 self.release_provisionally(version, scope, reply).await
             }
-            Request::Release(transition, reply) => {
-                let mut head = self.stored.head.clone();
-                transition(&mut head);
-                // No guest waits for a plain sleep.
-                let is_hedged = head.holder.is_some() || head.suspended_by.is_some();
-                drop(reply.send(scope_write_hedging(is_hedged, self.release_head(transition)).await))
-            }
+            Request::Release(transition, reply) => drop(reply.send(self.release_head(transition).await)),
         }
     }
 

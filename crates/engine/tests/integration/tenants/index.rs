@@ -37,6 +37,27 @@ async fn fsck_reports_and_repairs_the_missing_entries_of_live_and_retained_disks
 }
 
 #[tokio::test(start_paused = true)]
+async fn fsck_reads_only_the_entries_that_a_listing_of_their_tenant_lacks() {
+    let cluster = create_cluster();
+    let host = cluster.start_host().await;
+    host.create_tenant("acme", false).await;
+    for index in 0..100 {
+        host.create_tenant_disk(&format!("disk-{index:02}"), Some("acme")).await.unwrap();
+    }
+    let keys = cluster.store.list_keys("owned/");
+    let missing_keys = [0, 50, 99].map(|index| &keys[index]);
+    missing_keys.iter().for_each(|key| cluster.store.set_object(key, None));
+    let requests = host.record_requests();
+    let problems = host.check_disks().await.problems;
+    let names = Vec::from_iter(problems.iter().filter_map(|problem| problem.split(':').next()));
+    assert_eq!(names, ["disk disk-00", "disk disk-50", "disk disk-99"]);
+    let is_unexpected = |(method, key): &(Method, String)| {
+        *method == Method::Get && key.starts_with("owned/") && !missing_keys.contains(&key)
+    };
+    assert!(!requests.lock().iter().any(is_unexpected));
+}
+
+#[tokio::test(start_paused = true)]
 async fn collects_an_entry_that_a_late_put_creates_after_the_purge() {
     // The host knows of a PUT that has failed. Only the audit finds one that the network has duplicated.
     let delay = Duration::from_secs(600);
