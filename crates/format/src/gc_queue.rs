@@ -83,7 +83,10 @@ pub struct GcAudit {
 /// Names purged disks whose packs GC has deleted, wholly or in part.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct PurgeNotice {
+    /// Their forks still need some packs.
     pub disk_ids: Vec<DiskId>,
+    /// Nothing needs any of their packs.
+    pub collected_ids: Vec<DiskId>,
 }
 
 impl PurgeNotice {

@@ -89,7 +89,7 @@ impl GcContext<'_> {
         // A scan that changes nothing has found a purge that was announced long ago.
         let is_new = self.scope == Scope::Entry || stored.etag != initial_etag;
         if stored.head.state == DiskState::Deleted && !stored.head.was_never_live && is_new && !self.is_dry_run {
-            self.collector.state.pending_notice.add_disk(stored.head.id);
+            self.collector.state.pending_notice.add_disk(stored.head.id, !stored.head.is_pin_needed());
         }
         // The disk is retained, or its forks keep it.
         if result.is_ok()

@@ -11,12 +11,16 @@ use wakedisk_format::DiskId;
 use wakedisk_store::Class;
 
 use super::PackStore;
+use super::inventory::Inventory;
 use crate::metrics::Counters;
 
 const SEGMENTS_PER_SCAN: u32 = 1 << 16;
 const SEGMENTS_PER_LOAD: u32 = 1024;
 const SEGMENTS_PER_ERASURE: usize = 64;
 const CONCURRENT_LISTING_COUNT: usize = 16;
+
+/// For each disk, whether nothing needs any of its packs, which saves their listing.
+pub(crate) type PurgedDisks = BTreeMap<DiskId, bool>;
 
 pub(crate) struct CacheEraser {
     pub packs: Arc<PackStore>,
@@ -61,23 +65,27 @@ impl CacheEraser {
         Some(start.wrapping_add(min_distance?).into())
     }
 
-    /// Lists the packs of those of `disk_ids` that have cached blocks. Returns the disks that a failing device has left.
-    pub async fn erase_deleted_packs(&self, disk_ids: BTreeSet<DiskId>) -> BTreeSet<DiskId> {
-        let (disk_ids, mut segments) = (Arc::new(disk_ids), BTreeMap::<u128, Vec<u32>>::new());
-        for indexes in self.split_segments(SEGMENTS_PER_SCAN).filter(|_| !disk_ids.is_empty()) {
-            let selected_ids = disk_ids.clone();
-            let scan =
-                move |cache: &Arc<Cache>| cache.find_disk_segments(indexes, |id| selected_ids.contains(&id.into()));
-            let Some(found) = self.packs.fetcher.update_cache(scan).await else { return (*disk_ids).clone() };
+    /// Lists the needed packs of those of `disks` that have cached blocks. Returns the disks that a failing device has left.
+    pub async fn erase_deleted_packs(&self, disks: PurgedDisks) -> PurgedDisks {
+        let (disks, mut segments) = (&Arc::new(disks), BTreeMap::<u128, Vec<u32>>::new());
+        for indexes in self.split_segments(SEGMENTS_PER_SCAN).filter(|_| !disks.is_empty()) {
+            let selected_disks = disks.clone();
+            let scan = move |cache: &Arc<Cache>| {
+                cache.find_disk_segments(indexes, |id| selected_disks.contains_key(&id.into()))
+            };
+            let Some(found) = self.packs.fetcher.update_cache(scan).await else { return (**disks).clone() };
             found.into_iter().for_each(|(id, indexes)| segments.entry(id).or_default().extend(indexes));
         }
         let list_packs = |(id, indexes): (u128, Vec<u32>)| async move {
-            let inventory = self.packs.list_packs(Class::Gc.into(), vec![id.into()]).await;
+            let inventory = match disks[&id.into()] {
+                true => Inventory::new(),
+                false => self.packs.list_packs(Class::Gc.into(), vec![id.into()]).await,
+            };
             let positions = inventory.keys().map(|pack| (pack.position.epoch, pack.position.sequence));
             (DiskId::from(id), indexes, Arc::new(RemainingPacks::new(id, positions)))
         };
         let mut listings = stream::iter(segments).map(list_packs).buffered(CONCURRENT_LISTING_COUNT).boxed();
-        let mut failed_ids = BTreeSet::new();
+        let mut failed_disks = PurgedDisks::new();
         while let Some((disk_id, indexes, remaining)) = listings.next().await {
             for indexes in indexes.chunks(SEGMENTS_PER_ERASURE).map(<[u32]>::to_vec) {
                 let remaining = remaining.clone();
@@ -89,10 +97,10 @@ impl CacheEraser {
                 };
                 match self.packs.fetcher.update_cache(erase).await.flatten() {
                     Some(byte_count) => _ = self.counters.cache_erased_bytes.fetch_add(byte_count, Relaxed),
-                    None => _ = failed_ids.insert(disk_id),
+                    None => _ = failed_disks.insert(disk_id, disks[&disk_id]),
                 }
             }
         }
-        failed_ids
+        failed_disks
     }
 }

@@ -58,6 +58,21 @@ async fn purge_erases_a_disk_on_every_host_within_two_minutes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erasure_lists_no_packs_of_a_disk_without_forks() {
+    let mut cluster = Cluster::with_cache(CAPACITY);
+    let (host, storage) = start_caching_host(&mut cluster).await;
+    let image = host.create_filled_disk("disk", BLOCK_COUNT).await;
+    read_disk(&host, "disk", &image).await;
+    host.delete_disk("disk").await;
+    sleep_seconds(20).await;
+    assert_eq!((cluster.count_objects("packs/"), count_stored_blocks(&storage, &image, 0..BLOCK_COUNT)), (0, 512));
+    let requests = host.record_requests();
+    sleep_seconds(100).await;
+    assert_eq!(count_stored_blocks(&storage, &image, 0..BLOCK_COUNT), 0);
+    assert_eq!(requests.lock().iter().find(|(_, key)| key.starts_with("packs/")), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn purge_frees_the_decoded_pages_of_only_that_disk() {
     let cluster = Cluster::with_cache(CAPACITY);
     let host = cluster.start_collecting_host().await;

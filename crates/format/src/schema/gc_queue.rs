@@ -61,4 +61,5 @@ define_message!(GcAudit => GcAuditMessage {
 
 define_message!(PurgeNotice => PurgeNoticeMessage {
     #[prost(bytes = "vec", repeated, tag = "1")] disk_ids: Vec<IdBytes>,
+    #[prost(bytes = "vec", repeated, tag = "205")] collected_ids: Vec<IdBytes>,
 });
