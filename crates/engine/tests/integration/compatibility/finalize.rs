@@ -83,7 +83,7 @@ async fn unfinalized_bucket_gets_no_object_of_format_5() {
 
 #[tokio::test(start_paused = true)]
 async fn finalizes_every_stored_version() {
-    for version in STORED_VERSIONS {
+    for version in STORED_VERSIONS.filter(|version| *version < FINALIZED_VERSION) {
         let cluster = load_cluster(version);
         let host = cluster.start_host().await;
         // The bucket has the logs of hosts that have crashed.

@@ -9,19 +9,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use az::StrictAs;
+use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
-use wakedisk_engine::{Codec, Disk, GcOptions, LogStoreAddress, WakeMode};
+use wakedisk_engine::{
+    Account, Codec, Disk, DiskSpecification, EngineConfig, ForkSpecification, GcOptions, Labels, QuotaAmount, WakeMode,
+};
 use wakedisk_format::{BLOCKS_PER_CHUNK, CHUNK_SIZE};
+use wakedisk_log_server::{MemoryStorage, Storage};
 use wakedisk_test_support::{MemoryStore, Method, Zones};
 
-use super::{STORED_VERSIONS, format_digest, get_data_directory};
+use super::{AlignedBlock, STORED_VERSIONS, create_cluster, format_digest, get_data_directory};
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, generate_block, parse_name, sleep_seconds};
 
 /// The chunks that the disk `sleeping` reads, in order.
 pub const HISTORY_CHUNKS: [u32; 3] = [1024, 0, 1];
 /// Keeps the ids in the bucket distinct from those that the hosts of a test generate.
 const FIRST_SEED: u64 = 1 << 32;
+const TENANT: &str = "acme";
+const ARCHIVED_TENANT_KEY: &str = "tenants/archived";
 const SMALL_DISK_SIZE: u64 = 1 << 20;
 const BLOCKS_PER_LEAF: u64 = 1024 * BLOCKS_PER_CHUNK;
 const INLINE_BLOCK_COUNT: u64 = 4;
@@ -36,12 +42,18 @@ struct Generator {
 
 impl Generator {
     async fn start_host(&self, codec: Codec) -> Host {
-        self.start_host_with_log_stores(codec, Vec::new()).await
+        self.start_host_with(codec, |_| {}).await
     }
 
-    async fn start_host_with_log_stores(&self, codec: Codec, log_stores: Vec<LogStoreAddress>) -> Host {
+    async fn start_host_with_log_servers(&self) -> Host {
+        let urls = self.cluster.log_servers.as_ref().unwrap().list_urls();
+        self.start_host_with(Codec::Zstd, |config| config.log_servers = urls).await
+    }
+
+    async fn start_host_with(&self, codec: Codec, configure: impl FnOnce(&mut EngineConfig)) -> Host {
         let host = self.cluster.start_configured_host(|config| {
-            (config.log_stores, config.index.page_snapshot_count) = (log_stores, 2);
+            configure(config);
+            config.index.page_snapshot_count = 2;
             (config.pack_codec, config.log_codec, config.gc.is_enabled) = (codec, codec, false);
             (config.lane_count, config.flush_hedge_count) = (2, 2);
             config.inline_limit = (INLINE_BLOCK_COUNT + 1) * BLOCK_BYTES;
@@ -202,17 +214,21 @@ impl Generator {
     /// Leaves a disk awake with a checkpoint, followed by records that have packs, blocks and a zeroed range.
     async fn add_logged_disk(&mut self, host: &Host, name: &str) {
         let disk = self.create_awake_disk(host, name, SMALL_DISK_SIZE).await;
-        self.write_blocks(&disk, 0..INLINE_BLOCK_COUNT).await;
-        self.create_snapshot(host, name, "checkpoint").await;
+        self.write_logged_records(host, &disk).await;
+    }
+
+    async fn write_logged_records(&mut self, host: &Host, disk: &Disk) {
+        self.write_blocks(disk, 0..INLINE_BLOCK_COUNT).await;
+        self.create_snapshot(host, disk.name().as_str(), "checkpoint").await;
         // A heartbeat raises the floor.
         sleep_seconds(2).await;
         host.connection.set_latency(20..21);
-        self.write_blocks(&disk, 2..20).await;
-        self.zero_blocks(&disk, 1..10).await;
-        self.write_blocks(&disk, 5..7).await;
+        self.write_blocks(disk, 2..20).await;
+        self.zero_blocks(disk, 1..10).await;
+        self.write_blocks(disk, 5..7).await;
         // This record is compressed against the previous one.
-        let data = self.get_content(&disk)[5 * BLOCK_SIZE..7 * BLOCK_SIZE].to_vec();
-        self.get_content(&disk)[30 * BLOCK_SIZE..32 * BLOCK_SIZE].copy_from_slice(&data);
+        let data = self.get_content(disk)[5 * BLOCK_SIZE..7 * BLOCK_SIZE].to_vec();
+        self.get_content(disk)[30 * BLOCK_SIZE..32 * BLOCK_SIZE].copy_from_slice(&data);
         disk.write(30 * BLOCK_BYTES, data.into()).await.unwrap();
         disk.flush().await.unwrap();
     }
@@ -241,12 +257,66 @@ impl Generator {
         host.process.crash();
     }
 
+    async fn create_tenant_disk(&mut self, host: &Host, name: &str, tenant: &str) -> Arc<Disk> {
+        let labels = Labels::from([("owner".to_owned(), tenant.to_owned())]);
+        let specification = DiskSpecification { size: SMALL_DISK_SIZE, labels, tenant: Some(parse_name(tenant)) };
+        host.engine.create_disk_with(&parse_name(name), specification).await.unwrap();
+        self.contents.insert(name.to_owned(), vec![0; SMALL_DISK_SIZE.strict_as::<usize>()]);
+        host.wake_disk(name).await
+    }
+
+    /// A tenant with a quota and two keys, whose disk is a fork of a shared tenant's.
+    async fn add_tenants(&mut self, host: &Host) {
+        let (tenants, tenant) = (&host.engine.tenants, parse_name(TENANT));
+        tenants.create_tenant(&parse_name("images"), true, None).await.unwrap();
+        tenants.create_tenant(&tenant, false, None).await.unwrap();
+        let limit = QuotaAmount { disk_count: 100, size: 1 << 40 };
+        host.engine.quotas.set_limits([(Account::Tenant(tenant.clone()), limit)].into());
+        let base = self.create_tenant_disk(host, "shared-base", "images").await;
+        self.write_blocks(&base, 0..20).await;
+        self.create_snapshot(host, "shared-base", "v1").await;
+        host.sleep_disk("shared-base").await;
+        let fork = ForkSpecification::new(&parse_name("tenant-fork"), base.name(), Some(&parse_name("v1")));
+        host.engine.fork_disk(ForkSpecification { tenant: Some(tenant.clone()), ..fork }).await.unwrap();
+        self.contents.insert("tenant-fork".to_owned(), self.contents["shared-base"].clone());
+        for blocks in [5..15, 12..24] {
+            self.write_blocks(&*host.wake_disk("tenant-fork").await, blocks).await;
+            host.sleep_disk("tenant-fork").await;
+            tenants.rotate_key(&tenant).await.unwrap();
+        }
+    }
+
+    /// A plaintext and an encrypted disk, whose last flushes are only on the log servers.
+    async fn add_server_log(&mut self) {
+        let host = self.start_host_with_log_servers().await;
+        let encrypted_disk = self.create_tenant_disk(&host, "encrypted-on-servers", TENANT).await;
+        self.add_logged_disk(&host, "on-servers").await;
+        self.write_logged_records(&host, &encrypted_disk).await;
+        host.process.crash();
+    }
+
+    /// Crashes a host while a key is missing, so that the takeover archives a disk. Returns that key's record.
+    async fn add_archived_disk(&mut self) -> Option<Bytes> {
+        let host = self.start_host_with_log_servers().await;
+        host.engine.tenants.create_tenant(&parse_name("archived"), false, None).await.unwrap();
+        let disk = self.create_tenant_disk(&host, "archived", "archived").await;
+        self.write_logged_records(&host, &disk).await;
+        host.process.crash();
+        let record = self.cluster.key_store.get_object(ARCHIVED_TENANT_KEY);
+        self.cluster.key_store.set_object(ARCHIVED_TENANT_KEY, None);
+        record
+    }
+
     fn write_files(&self) {
         let directory = get_data_directory(*STORED_VERSIONS.end());
         assert!(!directory.exists(), "{directory:?} exists; delete it only if no release has this format version");
         save_objects(&self.cluster.store, &directory.join("bucket"));
         for (index, zone) in self.cluster.zones.0.iter().enumerate() {
             save_objects(zone, &directory.join(format!("zone-{index}")));
+        }
+        save_objects(&self.cluster.key_store, &directory.join("key-store"));
+        for (index, server) in self.cluster.log_servers.as_ref().unwrap().0.iter().enumerate() {
+            save_blocks(&server.copy_image(), &directory.join(format!("log-server-{index}")));
         }
         let format_line =
             |(source, content)| format!("{}  {source}\n", format_digest(Sha256::new_with_prefix(content)));
@@ -262,10 +332,20 @@ fn save_objects(store: &MemoryStore, directory: &Path) {
     }
 }
 
+fn save_blocks(storage: &MemoryStorage, path: &Path) {
+    let mut bytes = Vec::new();
+    for offset in storage.list_blocks() {
+        let mut block = AlignedBlock([0; _]);
+        storage.read_at(offset, &mut block.0).unwrap();
+        bytes.extend(offset.to_le_bytes().into_iter().chain(block.0));
+    }
+    fs::write(path, bytes).unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "writes into the source tree"]
 async fn generate_bucket() {
-    let mut generator = Generator::default();
+    let mut generator = Generator { cluster: create_cluster(*STORED_VERSIONS.end()), ..Generator::default() };
     generator.cluster.host_count.store(FIRST_SEED, Relaxed);
     let host = generator.start_host(Codec::Zstd).await;
     generator.add_reused_name(&host).await;
@@ -275,6 +355,7 @@ async fn generate_bucket() {
     generator.add_retained_disk(&host).await;
     generator.add_paged_snapshots(&host).await;
     generator.add_fork().await;
+    generator.add_tenants(&host).await;
     let import = host.engine.begin_import(&parse_name("importing"), SMALL_DISK_SIZE).await.unwrap();
     import.write_extents(&[(0, generate_block(1))]).await.unwrap();
 
@@ -282,6 +363,7 @@ async fn generate_bucket() {
     let recovered_host = generator.start_host(Codec::Zstd).await;
     generator.add_logged_disk(&recovered_host, "recovered").await;
     recovered_host.process.crash();
+    let tenant_record = generator.add_archived_disk().await;
     sleep_seconds(60).await;
     host.engine.write_cordon(true).await;
     host.engine.shut_down().await.unwrap();
@@ -290,6 +372,8 @@ async fn generate_bucket() {
     let (sealed_host, crashed_host) = (generator.start_host(Codec::Lz4).await, generator.start_host(Codec::Zstd).await);
     generator.add_logged_disk(&sealed_host, "sealed").await;
     generator.add_logged_disk(&crashed_host, "crashed").await;
+    let encrypted_disk = generator.create_tenant_disk(&crashed_host, "encrypted", TENANT).await;
+    generator.write_logged_records(&crashed_host, &encrypted_disk).await;
     sealed_host.process.crash();
     let (gate, engine) = (crashed_host.hold_requests(Method::Put, "heads/sealed/"), crashed_host.engine.clone());
     let wake = crashed_host.process.run(async move { engine.wake_disk(&parse_name("sealed"), WakeMode::Force).await });
@@ -300,8 +384,10 @@ async fn generate_bucket() {
     generator.add_interim_checkpoint().await;
 
     // The last flushes of this disk are only in the log stores.
-    let zonal_host = generator.start_host_with_log_stores(Codec::Zstd, Zones::list_addresses()).await;
+    let zonal_host = generator.start_host_with(Codec::Zstd, |config| config.log_stores = Zones::list_addresses()).await;
     generator.add_logged_disk(&zonal_host, "zonal").await;
     zonal_host.process.crash();
+    generator.add_server_log().await;
+    generator.cluster.key_store.set_object(ARCHIVED_TENANT_KEY, tenant_record);
     generator.write_files();
 }

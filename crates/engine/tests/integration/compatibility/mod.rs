@@ -8,25 +8,29 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use az::WrappingAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{
-    AccessHistory, CheckpointTable, CommitHeader, CordonState, DiskState, GroupMarker, Head, InterimCheckpoint,
-    LOG_STORE_COUNT, LogDescriptor, LogState, Marker, Pin, Record, SnapshotDirectory, SnapshotPage, decode_object,
-    decode_pack_entry, decode_page, keys,
+    AccessHistory, BucketFormat, CheckpointTable, CommitHeader, CordonState, DiskState, GcBatch, GcClock, GroupMarker,
+    Head, InterimCheckpoint, KEY_STORE_BINDING_KEY, KeyStoreBinding, LOG_STORE_COUNT, LogDescriptor, LogState, Marker,
+    Pin, PurgeNotice, QuotaLedger, Record, SnapshotDirectory, SnapshotPage, decode_object, decode_pack_entry,
+    decode_page, keys,
 };
-use wakedisk_test_support::MemoryStore;
+use wakedisk_log_server::{MemoryStorage, Storage};
+use wakedisk_test_support::{LogServers, MemoryStore, TestLogServer};
 
 use crate::fixture::{Cluster, Host, parse_name, sleep_seconds};
 
 /// The versions that have a checked-in bucket.
-const STORED_VERSIONS: RangeInclusive<u8> = 1..=4;
+const STORED_VERSIONS: RangeInclusive<u8> = 1..=5;
 
 /// The directory holds `bucket/` and from version 2 `zone-N/`, with one file for each object, and `SHA256SUMS`, with
-/// one line for each `DISK` and `DISK@SNAPSHOT`, soft-deleted ones included.
+/// one line for each `DISK` and `DISK@SNAPSHOT`, soft-deleted ones included. From version 5 it has `key-store/`, and a
+/// file `log-server-N` with each written block of that server's drive after its offset, in 8 little-endian bytes.
 fn get_data_directory(version: u8) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{version}"))
 }
@@ -46,8 +50,34 @@ fn load_objects(store: &MemoryStore, directory: &Path, prefix: &str) {
     }
 }
 
+#[repr(align(4096))]
+struct AlignedBlock([u8; wakedisk_log_server::BLOCK_SIZE]);
+
+fn load_blocks(server: &TestLogServer, path: &Path) {
+    let storage = MemoryStorage::new(server.get_storage().get_size());
+    for entry in fs::read(path).unwrap().chunks(8 + size_of::<AlignedBlock>()) {
+        let (offset, block) = entry.split_first_chunk().unwrap();
+        storage.write_at(u64::from_le_bytes(*offset), &AlignedBlock(block.try_into().unwrap()).0).unwrap();
+    }
+    storage.sync_writes().unwrap();
+    server.restore_image(&storage);
+}
+
+fn create_cluster(version: u8) -> Cluster {
+    match version {
+        ..5 => Cluster::default(),
+        5.. => Cluster { log_servers: Some(LogServers::new(3)), master_keys: vec![1], ..Cluster::default() },
+    }
+}
+
 fn load_cluster(version: u8) -> Cluster {
-    let cluster = Cluster::default();
+    let cluster = create_cluster(version);
+    if let Some(servers) = &cluster.log_servers {
+        load_objects(&cluster.key_store, &get_data_directory(version).join("key-store"), "");
+        for (index, server) in servers.0.iter().enumerate() {
+            load_blocks(server, &get_data_directory(version).join(format!("log-server-{index}")));
+        }
+    }
     load_objects(&cluster.store, &get_data_directory(version).join("bucket"), "");
     for (index, zone) in cluster.zones.0.iter().enumerate().filter(|_| version > 1) {
         load_objects(zone, &get_data_directory(version).join(format!("zone-{index}")), "");
@@ -83,7 +113,10 @@ async fn assert_digest(host: &Host, line: &str) {
 /// Asserts that a new host reads the content in each line of `digests`, and that fsck finds nothing before or after.
 async fn assert_digests(cluster: &Cluster, digests: &str) {
     let host = cluster.start_host().await;
-    assert_eq!(host.check_disks().await.problems, [""; 0]);
+    let mut problems = host.check_disks().await.problems;
+    // Loading a log server restarts it, which fsck reports until the log on it is recovered.
+    problems.retain(|problem| !problem.contains("the log server has restarted"));
+    assert_eq!(problems, [""; 0]);
     for disk in host.engine.catalog.list_deleted_disks(None).await.unwrap().disks {
         host.engine.undelete_disk(&disk.name, None, &disk.name).await.unwrap();
     }
@@ -129,11 +162,29 @@ async fn recovers_a_stored_zonal_log_without_any_one_zone() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn recovers_a_stored_log_only_with_its_log_servers() {
+    for version in STORED_VERSIONS.filter(|version| *version > 4) {
+        let cluster = load_cluster(version);
+        let servers = &cluster.log_servers.as_ref().unwrap().0;
+        servers.iter().for_each(TestLogServer::kill);
+        let host = cluster.start_host().await;
+        let name = parse_name("on-servers");
+        let wake = tokio::time::timeout(Duration::from_secs(60), host.engine.wake_disk(&name, WakeMode::Force));
+        assert!(!matches!(wake.await, Ok(Ok(_))));
+        servers.iter().for_each(TestLogServer::start);
+        for line in read_digests(version).lines().filter(|line| line.ends_with("on-servers")) {
+            assert_digest(&host, line).await;
+        }
+    }
+}
+
 /// Returns the codec of each section in `bytes`, using only the layout in `docs/internals/formats.md`.
 fn list_codecs(mut bytes: &[u8]) -> Vec<&'static str> {
     let mut codecs = Vec::new();
     while !bytes.is_empty() {
-        codecs.push(["uncompressed", "lz4", "zstd"][usize::from(bytes[1])]);
+        codecs.push(["uncompressed", "lz4", "zstd"][usize::from(bytes[1] & 127)]);
+        codecs.extend((bytes[1] >= 128).then_some("encrypted"));
         bytes = &bytes[18 + u32::from_le_bytes(bytes[6..10].try_into().unwrap()) as usize..];
     }
     codecs
@@ -192,6 +243,24 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
             let table: CheckpointTable = decode_object(key, &bytes).unwrap();
             vec![("interim checkpoint", table.entries.iter().any(is_newer_than_head))]
         }
+        "live" | "deleted" | "held" | "labels" | "owned" | "tenants" => {
+            let kinds = ["live", "deleted", "held", "labels", "owned", "tenants"];
+            decode_object::<Marker>(key, &bytes).unwrap();
+            kinds.into_iter().map(|kind| (kind, key.starts_with(kind))).collect()
+        }
+        "cluster" => vec![
+            ("bucket format", key == keys::BUCKET_FORMAT_KEY && decode_object::<BucketFormat>(key, &bytes).is_ok()),
+            (
+                "key store binding",
+                key == KEY_STORE_BINDING_KEY && decode_object::<KeyStoreBinding>(key, &bytes).is_ok(),
+            ),
+        ],
+        "quotas" => vec![("quota ledger", decode_object::<QuotaLedger>(key, &bytes).is_ok())],
+        "gc" => vec![
+            ("GC batch", key.starts_with("gc/queue/") && decode_object::<GcBatch>(key, &bytes).is_ok()),
+            ("GC clock", key == "gc/clock" && decode_object::<GcClock>(key, &bytes).is_ok()),
+            ("purge notice", key.starts_with("gc/purged/") && decode_object::<PurgeNotice>(key, &bytes).is_ok()),
+        ],
         "takeovers" => vec![("takeover marker", decode_object::<Marker>(key, &bytes).is_ok())],
         "cordons" => vec![("cordon", decode_object::<CordonState>(key, &bytes).unwrap().is_set)],
         "hosts" => vec![("marker", decode_object::<Marker>(key, &bytes).is_ok())],
@@ -201,6 +270,8 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
                 ("active log", descriptor.state == LogState::Active),
                 ("sealing log", descriptor.state == LogState::Sealing),
                 ("recovered log", matches!(descriptor.state, LogState::Recovered(_))),
+                ("archive", descriptor.get_archive().is_some_and(|archive| !archive.slots.is_empty())),
+                ("server group", !descriptor.server_groups.is_empty()),
                 ("lane group", !descriptor.lane_groups.is_empty()),
                 ("evicted attachment", descriptor.evicted_attachment.is_some()),
                 (
@@ -216,6 +287,10 @@ fn list_features(store: &MemoryStore, key: &str) -> Vec<&'static str> {
                 for entry in entries {
                     let record = &bytes[offset..];
                     offset += entry.length as usize;
+                    if record[1] >= 128 {
+                        features.push(("encrypted record", Record::verify(entry.id, record).is_ok()));
+                        continue;
+                    }
                     if entry.dependency_count > 0 {
                         features.push(("record with references", Record::verify(entry.id, record).is_ok()));
                         continue;
@@ -287,6 +362,12 @@ fn decodes_every_kind_of_object_in_every_version() {
         }
         if version == 4 {
             expected_features.extend(["cordon", "mirrored commit"]);
+        }
+        if version == 5 {
+            expected_features.remove("tombstone marker");
+            expected_features.extend(["live", "deleted", "held", "labels", "owned", "tenants", "bucket format"]);
+            expected_features.extend(["quota ledger", "GC batch", "GC clock", "purge notice"]);
+            expected_features.extend(["encrypted", "encrypted record", "archive", "server group", "key store binding"]);
         }
         let (cluster, mut features) = (load_cluster(version), BTreeSet::new());
         for store in cluster.zones.0.iter().chain([&cluster.store]) {
