@@ -24,6 +24,8 @@ STALL_REPORT_TIMEOUT = 7
 MAX_FILE_WRITE_SECTORS = 2048
 # Seconds that a backup target allows the source for a snapshot.
 BACKUP_SNAPSHOT_TIMEOUT = 30
+# Seconds after the return of a tenant's record in which a request may still fail for lack of it.
+KEY_RETURN_TIMEOUT = 5
 SPILL_EXTENT_COUNT = 65536
 GENERATION_CUTTING_OPERATIONS = ("snapshot", "export", "resize", "delete_snapshot", "sleep", "wake", "fork_current")
 INDETERMINATE_OUTCOMES = ("timeout", "client_timeout", "connection_lost", "host_unreachable")
@@ -37,7 +39,15 @@ UNEXPECTED_OUTCOMES = (
     "unknown_route",
 )
 # The host keeps answering its peers, so none may take it over.
-HARMLESS_FAULTS = ("upgrade_plain", "restart", "busy_fsck", "manual_gc", "cache_delete", "cache_corrupt")
+HARMLESS_FAULTS = (
+    "upgrade_plain",
+    "restart",
+    "busy_fsck",
+    "manual_gc",
+    "cache_delete",
+    "cache_corrupt",
+    "key_rotation",
+)
 # A fault whose kind contains one of these can keep a host from answering a request.
 UNRESPONSIVE_FAULT_WORDS = (
     "pause",
@@ -73,6 +83,7 @@ HTTP_STATUSES = {
     "host_unavailable": 503,
     "timeout": 504,
     "busy": 409,
+    "key_unavailable": 503,
     "precondition_failed": 412,
     "precondition_required": 428,
 }
@@ -654,11 +665,37 @@ class Checker:
             if event["is_hung"] or has_no_survivor or event["running_count"] > 1:
                 self.add_violation("upgrade_failed", json.dumps(event))
 
+    def check_key_errors(self) -> None:
+        """`key_unavailable` needs the loss of that disk's key, or a pause, in which a read of the key store times out."""
+        for call in (call for call in self.by_type["api"] if call["outcome"] == "key_unavailable"):
+            if not call["tenant"] or not any(
+                (fault.get("tenant") == call["tenant"] or "pause" in fault["kind"])
+                and fault["start"] < call["end"]
+                and call["start"] < fault["end"] + KEY_RETURN_TIMEOUT
+                for fault in self.by_type["fault"]
+            ):
+                self.add_violation("unexplained_key_error", json.dumps(call))
+
+    def is_replaced_log(self, event: dict) -> bool:
+        """Returns whether the log of event is older than an upgrade whose old process had handed over all its disks.
+
+        That process no longer has the API's socket, so it answers no probe while it retires its log.
+        """
+        return any(
+            upgrade["host"] == hand_over["host"] == event["host"]
+            and event["log"] in upgrade["earlier_log_ids"]
+            and upgrade["start"] < hand_over["end"] < event["end"] < upgrade["end"]
+            for upgrade in self.by_type["upgrade"]
+            for hand_over in self.by_type["hand_over"]
+        )
+
     def check_takeover_causes(self):
         """A takeover that a watcher starts needs a fault of that host; a fault of a store is no cause."""
         for event in self.by_type["missed_heartbeat"]:
             self.counts["takeovers_by_watchers"] += 1
-            if not any(
+            if self.is_replaced_log(event):
+                self.counts["takeovers_of_replaced_logs"] += 1
+            elif not any(
                 fault["host"] == event["host"]
                 and fault["start"] < event["end"] < fault["end"] + 16
                 and fault["kind"] not in HARMLESS_FAULTS
@@ -1187,19 +1224,9 @@ class Checker:
             if event["host"] == session.host and event["start"] < time and event["end"] > session.wake["start"]:
                 if event["type"] == "drain":
                     return "drain"
-                # Neither process has a journal of a disk that is between them, and 0.4.0 has none at all.
-                if event["kind"].startswith("upgrade_kill") or (
-                    event["kind"] == "kill_in_restart" and self.configuration.get("upgrade")
-                ):
+                # 0.4.0 has no write journals.
+                if event["kind"] == "kill_in_restart" and self.configuration.get("upgrade"):
                     return event["kind"]
-        if any(
-            call["operation"] == "resize"
-            and call["outcome"] != "unflushed_writes"
-            and session.wake["end"] < call["start"] < time
-            and self.get_takeovers(session, call["end"])
-            for call in self.calls[session.disk]
-        ):
-            return "resize_after_takeover"
         return self.explain_failure(session, time, False)
 
     def measure_stalls(self):
@@ -1248,6 +1275,7 @@ def check_history(events):
     checker.check_reports()
     checker.check_unflushed_refusals()
     checker.check_takeover_causes()
+    checker.check_key_errors()
     counts, by_type = checker.counts, checker.by_type
     counts.update(
         {

@@ -375,6 +375,10 @@ class Cluster:
         # These hosts send tokens of their own, by which the relays of the log servers tell them apart.
         self.identified_host_names: list[str] = []
         self.common_flags: list[str] = []
+        self.key_store: Process | None = None
+        self.key_store_port = 0
+        # The ids of the logs that the bucket has listed so far.
+        self.listed_log_ids: set[str] = set()
         # Unix start time, end time and delay in seconds of each delayed_apply fault.
         self.write_delays: list[tuple[float, float, float]] = []
         self.log_store_share = self.log_server_share = self.no_lease_share = self.file_share = 0.0
@@ -525,7 +529,8 @@ class Cluster:
             host.send_signal(signal.SIGKILL)
         for server in self.log_servers:
             server.stop()
-        for process in [*self.hosts, *(host.proxy for host in self.hosts if host.proxy), *self.zones, self.store]:
+        proxies = [host.proxy for host in self.hosts]
+        for process in filter(None, [*self.hosts, *proxies, *self.zones, self.key_store, self.store]):
             process.kill()
         # The hosts' mount services have become children of this process. Their exit ends the file guests' requests.
         for pid in list_child_pids():

@@ -11,6 +11,7 @@ import threading
 import time
 from typing import ClassVar
 
+import tenants
 from cluster import BUCKET, TOKEN, Host, get_time, send_http, wait_for_http
 from s3_client import S3Client
 
@@ -62,6 +63,7 @@ STORE_WEIGHTS = {
     "dev-store": {"throttle": 1.5, "store_errors": 1.5, "store_pause": 0.7, "store_kill": 1},
     "minio": {"store_pause": 1, "store_kill": 1},
 }
+TENANT_WEIGHTS = {"key_loss": 12, "key_rotation": 3}
 NEGATIVE_CONTROLS = (
     "store_data_loss",
     "zone_records_lost",
@@ -80,6 +82,7 @@ class FaultInjector:
         self.cluster, self.history, self.clients = cluster, history, clients
         self.generator, self.fault_numbers = random.Random(f"{seed}-faults"), itertools.count(1)
         weights = COMMON_WEIGHTS | STORE_WEIGHTS[cluster.store_kind] | self.extra_weights
+        weights |= TENANT_WEIGHTS if cluster.key_store else {}
         self.weights = {
             kind: weight for kind, weight in weights.items() if not selected_kinds or kind in selected_kinds
         }
@@ -88,8 +91,8 @@ class FaultInjector:
         self.weights |= {kind: 1 for kind in selected_kinds or [] if kind in NEGATIVE_CONTROLS}
         assert set(selected_kinds or []) <= set(self.weights), f"unknown kinds in selected_kinds={selected_kinds}"
         self.is_store_faulted, self.evacuation_scale = False, evacuation_scale
-        # No further fault begins while this is set.
-        self.is_paused = False
+        # No further fault begins while is_paused is set.
+        self.is_paused = self.is_key_lost = False
         self.cache_archive_lock, self.replaced_cache_count = threading.Lock(), 0
 
     def record_fault(self, kind, host, start, **fields):
@@ -336,6 +339,7 @@ class FaultInjector:
     async def upgrade_in_place(self, host: Host, generator: random.Random, variant: str) -> None:
         """Runs `wakedisk upgrade`, and applies the fault that variant names while the disks move."""
         start, old, log_offset = get_time(), host.child, host.log_path.stat().st_size
+        earlier_log_ids, has_journals = sorted(self.cluster.listed_log_ids), not host.is_old_release
         command = await asyncio.create_subprocess_exec(
             self.cluster.binary,
             "upgrade",
@@ -399,6 +403,7 @@ class FaultInjector:
             start=start,
             variant=variant,
             marker=marker.decode(),
+            earlier_log_ids=earlier_log_ids,
             output=output,
             exit_status=command.returncode,
             is_hung=is_hung or get_time() >= deadline,
@@ -411,7 +416,9 @@ class FaultInjector:
         else:
             host.kill()
         await self.start_host(host)
-        self.record_fault(f"upgrade_{variant}", host, start, is_disconnecting=variant.startswith(("kill", "terminate")))
+        is_disconnecting = variant.startswith(("kill", "terminate"))
+        fields = {"keeps_journals": True} if is_disconnecting and has_journals else {}
+        self.record_fault(f"upgrade_{variant}", host, start, is_disconnecting=is_disconnecting, **fields)
 
     async def interrupt_restart(self, host: Host, generator: random.Random) -> None:
         """Pauses or kills a daemon while it suspends its disks, or while the next one resumes them."""
@@ -619,6 +626,9 @@ class FaultInjector:
             for _ in range(generator.randint(2, 5)):
                 await self.pause_process(host.proxy, asyncio.sleep(generator.uniform(0.5, 4)))
                 await asyncio.sleep(0.4)
+        elif kind == "key_rotation":
+            outcome, _ = await self.cluster.run_cli(host, "tenant", "rotate", tenants.ROTATED_KEY_TENANT)
+            self.history.record("metrics", totals={f"tenant rotate: {outcome}": 1})
         elif kind == "manual_gc":
             outcome, body = await self.cluster.run_cli(host, "gc")
             self.history.record("gc", outcome=outcome, report=body)
@@ -695,7 +705,28 @@ class FaultInjector:
             await cluster.control_store("PUT", "settings", cluster.store_settings)
         self.record_fault(kind, None, start)
 
+    async def inject_key_loss(self, generator: random.Random) -> None:
+        """Removes a tenant's key, and kills the machine or the daemon of a host with a guest of that tenant."""
+        sessions = [client.session for client in self.clients if client.tenant == tenants.LOST_KEY_TENANT]
+        hosts = [session.host for session in sessions if session and not session.host.is_faulted]
+        if self.is_key_lost or not hosts or not self.may_fault_host():
+            return
+        start, host = get_time(), generator.choice(hosts)
+        self.is_key_lost = host.is_faulted = True
+        self.start_commits(host, 3)
+        await asyncio.sleep(1)
+        host_fault = self.inject_host_fault(generator.choice(["kill", "kill", "crash"]), host, generator)
+        await tenants.remove_key(self.cluster, generator, host_fault)
+        self.is_key_lost = host.is_faulted = False
+        self.record_fault("key_loss", None, start, tenant=tenants.LOST_KEY_TENANT)
+
+    def may_fault_host(self) -> bool:
+        hosts = self.cluster.hosts
+        return sum(host.is_faulted for host in hosts) < min(MAX_FAULTED_HOSTS, len(hosts) - 1)
+
     async def inject_fault(self, kind, generator):
+        if kind == "key_loss":
+            return await self.inject_key_loss(generator)
         if kind in ("store_outage", "store_pause", "store_kill", "throttle", "store_errors"):
             if not self.is_store_faulted:
                 self.is_store_faulted = True
@@ -703,7 +734,7 @@ class FaultInjector:
                 self.is_store_faulted = False
             return
         hosts = [host for host in self.cluster.hosts if not host.is_faulted]
-        if len(self.cluster.hosts) - len(hosts) < min(MAX_FAULTED_HOSTS, len(self.cluster.hosts) - 1):
+        if self.may_fault_host():
             disk_counts = [
                 0.3 + sum(bool(client.session) and client.session.host is host for client in self.clients)
                 for host in hosts

@@ -72,10 +72,15 @@ def connect_zone(zone: Zone) -> S3Client:
     return S3Client(zone.port, zone.bucket)
 
 
+async def list_log_ids(cluster: Cluster) -> list[str]:
+    """Returns the logs that have not been cleaned up."""
+    return [key.rsplit("/", 1)[1] for key in await S3Client(cluster.store_port).list_keys(f"{PREFIX}/hosts/")]
+
+
 async def read_descriptors(cluster: Cluster) -> dict[str, Descriptor]:
     """Returns the descriptors that have not been cleaned up, by log id."""
     s3, descriptors = S3Client(cluster.store_port), {}
-    for log_id in (key.rsplit("/", 1)[1] for key in await s3.list_keys(f"{PREFIX}/hosts/")):
+    for log_id in await list_log_ids(cluster):
         data = await s3.send_request("GET", f"{PREFIX}/logs/{log_id}/descriptor")
         if data[0] != 1:
             fields = decode_section(data)

@@ -17,6 +17,7 @@ import checker
 import inventory
 import log_servers
 import self_test
+import tenants
 from backup import BackupClient
 from cluster import SECRET_KEY, TOKEN, WALL_CLOCK_ORIGIN, Cluster, get_time
 from faults import FaultInjector
@@ -58,6 +59,7 @@ COVERAGE_MESSAGES = [
     "opening lanes in the log stores",
     "reading the log again for disks that did not fit",
     "a forced wake has taken the released disk",
+    "copied the records of held disks to the main bucket",
 ]
 BACKGROUND_MERGE_EXTENT_COUNT = 32768
 AGGRESSIVE_FLAGS = [
@@ -155,7 +157,9 @@ def record_host_logs(cluster, history):
                 takeover, key = takeovers[fields["log"]], "start" if message == "recovering log" else "end"
                 takeover.update({"host": fields["host"], key: min(time, takeover.get(key, time))})
             elif "heartbeat is unchanged" in message or message.startswith("taking over a host without heartbeats"):
-                history.record("missed_heartbeat", host=fields["host"], end=time)
+                history.record("missed_heartbeat", host=fields["host"], log=fields.get("log"), end=time)
+            elif message == "handed over":
+                history.record("hand_over", host=host.name, end=time)
             elif message == "disk was not resumed" and fields.get("will_retry") is False:
                 history.record("refusal", attachment=fields["attachment_id"], end=time, message=fields["error"])
             elif TOKEN in str(fields) or SECRET_KEY in str(fields):
@@ -179,6 +183,12 @@ async def sample_metrics(cluster, samples):
                 pid = host.child.pid
                 samples[pid] = await asyncio.wait_for(host.get_metrics(), 0.3)
         await asyncio.sleep(1)
+
+
+async def sample_log_ids(cluster: Cluster, end_time: float) -> None:
+    while get_time() < end_time:
+        cluster.listed_log_ids.update(await inventory.list_log_ids(cluster))
+        await asyncio.sleep(2)
 
 
 async def record_recorder_stalls(history: History) -> None:
@@ -267,6 +277,8 @@ async def run_workload(cluster, history, backup, arguments):
         ["--delete-retention", f"{DELETE_RETENTION}s"],
     )
     cluster.file_share = arguments.file_share
+    if arguments.tenants:
+        await tenants.start_key_store(cluster)
     if arguments.request_deadline:
         Session.request_deadline = arguments.request_deadline
         cluster.common_flags += ["--request-deadline", f"{int(arguments.request_deadline * 1000)}ms"]
@@ -278,6 +290,8 @@ async def run_workload(cluster, history, backup, arguments):
             for index in range(arguments.host_count)
         )
     )
+    if arguments.tenants:
+        await tenants.create_tenants(cluster)
     if backup:
         await backup.start_target(PROFILE_FLAGS[arguments.profile])
     DiskClient.max_operation_interval = arguments.max_operation_interval
@@ -300,7 +314,8 @@ async def run_workload(cluster, history, backup, arguments):
         cluster, history, clients, arguments.seed, arguments.faults, arguments.evacuation_scale
     )
     tasks = [sample_runs(cluster, history, client, end_time) for client in scattered_clients] + [
-        sample_listings(cluster, history, end_time)
+        sample_listings(cluster, history, end_time),
+        sample_log_ids(cluster, end_time),
     ]
     tasks += [injector.upgrade_hosts(get_time() + arguments.duration / 3)] if arguments.upgrade else []
     tasks += [backup.run(end_time)] if backup else []
@@ -417,6 +432,9 @@ def main():
     parser.add_argument(
         "--backup", action="store_true", help="run a backup target with faults of its own, and check its restore points"
     )
+    parser.add_argument(
+        "--tenants", action="store_true", help="encrypt most disks, which adds the faults key_loss and key_rotation"
+    )
     parser.add_argument("--max-session-duration", type=float, default=45, help="seconds until a guest's disk is moved")
     parser.add_argument(
         "--evacuation-scale", type=float, default=1, help="scales the share of disks moved off a faulted host"
@@ -431,6 +449,8 @@ def main():
     arguments = parser.parse_args()
     if arguments.log_server_share and (arguments.log_store_share or arguments.upgrade):
         parser.error("--log-server-share excludes --log-store-share and --upgrade")
+    if arguments.tenants and (arguments.upgrade or arguments.backup or arguments.store != "dev-store"):
+        parser.error("--tenants excludes --upgrade, --backup and --store minio")
     arguments.output_directory = (
         arguments.output_directory or f"results/{arguments.store}-{arguments.profile}-{arguments.seed}"
     )

@@ -116,9 +116,10 @@ class ServerFaultInjector(FaultInjector):
             await asyncio.sleep(generator.uniform(0.3, 2))
 
     async def roll_back_beside_restart(self, servers: list[LogServer]) -> None:
-        """Rolls back servers, which are stopped, unless that would remove a whole stream."""
+        """Rolls back servers, which are stopped, unless that would remove a whole stream outside a negative control."""
         await asyncio.sleep(HEARTBEAT_TRANSIT_TIME)
-        if servers and await log_servers.list_groups(self.cluster) <= self.saved_groups:
+        is_negative_control = servers == self.servers
+        if is_negative_control or servers and await log_servers.list_groups(self.cluster) <= self.saved_groups:
             for server in servers:
                 server.backup_path.replace(server.data_path)
             self.history.record("metrics", totals={"rollbacks_beside_restarts": 1})

@@ -11,6 +11,7 @@ from typing import Any
 
 import payload
 import scatter
+import tenants
 from cluster import API_TIMEOUT, get_time
 from nbd_client import NbdConnection
 from payload import MIB, SECTOR_SIZE
@@ -467,7 +468,7 @@ class DiskClient:
 
     def __init__(self, cluster, history, seed, index, is_large, max_session_duration):
         self.cluster, self.history, self.index, self.hosts = cluster, history, index, cluster.hosts
-        self.max_session_duration = max_session_duration
+        self.max_session_duration, self.tenant = max_session_duration, tenants.choose_tenant(cluster, index)
         self.generator = random.Random(f"{seed}-client-{index}")
         self.initial_size = 66 * MIB + 512 if is_large else self.generator.choice([4, 8, 12]) * MIB
         self.disk, self.session, self.resized_at, self.unverified_forks = None, None, 0, []
@@ -493,6 +494,7 @@ class DiskClient:
                     "api",
                     operation=operation,
                     disk=disk.id,
+                    tenant=self.tenant,
                     host=host.name,
                     start=start,
                     outcome=outcome,
@@ -528,9 +530,10 @@ class DiskClient:
 
     async def create_disk(self, name=None):
         disk = self.allocate_disk(self.initial_size, name)
-        await self.repeat_request(
-            "create", disk, "PUT", f"/v1/disks/{disk.name}", {"size": disk.size * self.session_class.size_factor}
+        request = {"size": disk.size * self.session_class.size_factor} | (
+            {"tenant": self.tenant} if self.tenant else {}
         )
+        await self.repeat_request("create", disk, "PUT", f"/v1/disks/{disk.name}", request)
         self.history.record(
             "create", disk=disk.id, name=disk.name, runs=[[0, disk.size // SECTOR_SIZE]], source="create"
         )
@@ -545,10 +548,11 @@ class DiskClient:
             remaining_count -= count
         path = self.cluster.temporary_directory / f"import-{disk.id}.raw"
         payload.write_image_file(path, runs)
+        flags = ["--raw", *(["--tenant", self.tenant] if self.tenant else [])]
         await self.repeat_call(
             "import",
             disk,
-            lambda host, _: self.cluster.run_cli(host, "import", disk.name, str(path), "--raw"),
+            lambda host, _: self.cluster.run_cli(host, "import", disk.name, str(path), *flags),
             ["already_exists"],
         )
         path.unlink()
@@ -659,6 +663,7 @@ class DiskClient:
                 "api",
                 operation=operation,
                 disk=disk.id,
+                tenant=self.tenant,
                 host=host.name,
                 start=start,
                 outcome=outcome,
