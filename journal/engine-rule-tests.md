@@ -184,4 +184,5 @@ The tests are in `rules::server_takeover`. All removals were in one build, selec
 ## Resumption
 
 Each of the eleven rules of the model `resumption` was removed in the same way, and the test that `tools/model/tests/engine_tests.rs`
-names for it failed. No other test of resumption failed, except for `JournalBeforeCompleting`, without which eight do.
+names for it failed. No other test of resumption failed, except for `JournalBeforeCompleting`, without which eight do. The five rules of hand-overs were removed
+in two builds, four in one and `RecordHandoverNonce` in the other, and the test of each failed.

@@ -20,7 +20,8 @@ that reconnected had to be refused. [The write journal](../docs/internals/write-
 | The check of the store | Its result is kept beside the journals until a graceful stop | Repeating it: it took over a second of each pause |
 | The cache | Its header is saved each second, on a finalized bucket | Verifying the final descriptor, which a crashed process has not written |
 
-One task that owns each export was considered first. A resumption turned out to need only `open_export`, so the exports kept their structure.
+One task that owns each export was considered twice. A resumption and an adoption turned out to need only `open_export`. The lock of a name also orders operations
+that have no export, such as the wake or resize of a sleeping disk, so such a task would not replace it, and the exports kept their structure.
 
 ## A crash during an upgrade
 
@@ -35,6 +36,8 @@ upgrade of 90 guests refused 41 to 74 of them.
 | **A third nonce, which marks the journal as in transit** | Whoever locks the journal first continues the guest. A resumption of a disk in transit waits for the lease, 1.65 s at most |
 
 The simulator had no hand-overs. It now moves disks with the daemon's code, in a range of seeds of its own, so that the other seeds keep their runs.
+Its oracle first failed 4 of 1,000 seeds: an adoption reads no head, so it can continue a guest that a forced wake has fenced meanwhile. That guest is like any of a
+paused holder, and its reads and flushes are still checked. Killing the old process, the new one or both in an upgrade of 90 guests now refuses none (one run each).
 
 ## What failed
 

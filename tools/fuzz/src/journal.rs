@@ -1,4 +1,4 @@
-//! The parser of a write journal. The input is the 56 bytes of its state, and then for each segment its size in units of
+//! The parser of a write journal. The input is the 64 bytes of its state, and then for each segment its size in units of
 //! 8 bytes (2 bytes), the index of the next one (1 byte, 255 for none) and its entries. The checksums are valid.
 
 use wakedisk_format::{BLOCK_SIZE, ChangeSet, PackPosition};
@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::AcceptedKinds;
 
-const STATE_SIZE: usize = 56;
+const STATE_SIZE: usize = 64;
 
 fn build_storage(input: &[u8]) -> Option<MemoryStorage> {
     let (mut storage, (state, mut input)) = (MemoryStorage::default(), input.split_at_checked(STATE_SIZE)?);
