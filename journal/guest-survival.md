@@ -13,6 +13,7 @@ that reconnected had to be refused. [The write journal](../docs/internals/write-
 | Where the writes are | A mapped file in tmpfs, or in `/dev/shm` if the socket directory is on a drive | The cache's drive: wiping the cache must change nothing, and tenants' plaintext would persist. A memfd in systemd's store: a plain restart has none |
 | Its structure | A linked list of segments, each change one store of a word | A ring: a bulk write replaces its data by extents in the middle, and a guest that never flushes would pin the tail |
 | A full journal | It raises its base generation, and covers the guest again after its next flush | Waiting, or failing the write: the journal would then harm guests whose daemon does not crash |
+| Bulk writers near the limit | They wait for their own uploads. On a full link, five of eight writers that overwrote recent blocks had overflowed, since a journal keeps overwritten entries during their upload | A rewrite before each upload: another copy, and it misses packs that wait for an earlier one. Charging the excess to `--memory-limit`: that would stall small writers too |
 | Replay | The same generations are cut again, and the journal stays in use | Writing the changes into a new journal: that needs twice the space, and a second commit protocol for a crash in between |
 | Copies of a journal | Each resumption draws a new wake nonce, and records it before its swap | Keeping the nonce: an older copy would match the head, and its guest would lack writes |
 | The lease | Skipped only for a log that a head with the journal's attachment and nonce names | Skipping it for any log with the host's name: a later holder can have that name and be alive |
@@ -60,5 +61,3 @@ takes page faults.
 ## Limits
 
 - An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.
-- With the default limits and a full link, five of eight bulk writers that overwrote recent blocks had full journals; sequential ones had none.
-  A rewrite of the open changes before each upload would bound that, for another copy of the data.

@@ -14,7 +14,7 @@ pub const SEGMENT_SIZE: usize = 17 * 4096;
 /// A commit word has 18 bits for the index of the next segment, of which one value marks the end.
 pub(crate) const MAX_SEGMENT_COUNT: u32 = (1 << 18) - 1;
 /// Only a journal with fewer segments gets the last eighth of the budget, so bulk writers cannot take that of the others.
-const SMALL_SEGMENT_COUNT: usize = 16;
+pub(crate) const SMALL_SEGMENT_COUNT: usize = 16;
 /// A spare segment is released once it has been unused for this many calls of [`Allocator::trim`].
 const IDLE_TRIM_COUNT: u32 = 20;
 /// Bounds the time for which one [`Allocator::trim`] delays the disk's writes.
@@ -114,6 +114,11 @@ impl Allocator {
         self.charged_count += 1;
         self.end_index += u32::from(!self.released_indices.remove(&index));
         Some(index)
+    }
+
+    /// Returns whether the next segment would take a large journal further into the last quarter of the budget.
+    pub fn is_near_limit(&self) -> bool {
+        self.spare_indices.is_empty() && self.charged_count >= SMALL_SEGMENT_COUNT && self.budget.is_near_limit()
     }
 
     pub fn free(&mut self, index: u32) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use wakedisk_format::{AttachmentId, ChangeSet, PackPosition};
 
+use crate::allocator::SMALL_SEGMENT_COUNT;
 use crate::header::{State, create_header, load_header, store_metadata};
 use crate::segments::{Kind, NoSpace, SegmentList};
 use crate::{Budget, Change, JournalError, SEGMENT_SIZE, Spill, Storage};
@@ -104,6 +105,16 @@ impl WriteJournal {
     /// Returns the space of the *open changes*: those of the open generation since its last [`Self::begin_upload`].
     pub fn get_open_bytes(&self) -> u64 {
         (self.find_open_segments().len() * SEGMENT_SIZE) as u64
+    }
+
+    /// Returns whether this journal is large, and should not grow because the host's journals are nearly full.
+    pub fn is_near_limit(&self) -> bool {
+        self.list.allocator.is_near_limit()
+    }
+
+    /// Returns whether the open changes alone make this journal large.
+    pub fn has_large_open_changes(&self) -> bool {
+        self.find_open_segments().len() >= SMALL_SEGMENT_COUNT
     }
 
     /// Replaces the open changes by `changes`, which have the same effect.

@@ -9,6 +9,7 @@ use wakedisk_journal::{Budget, Change, Origin, SEGMENT_SIZE, Storage, WriteJourn
 use super::Disk;
 use super::layers::Layers;
 use super::state::State;
+use crate::error::Result;
 use crate::packs::layer::Layer;
 
 /// The journal's copy of the open layer is rewritten once overwritten blocks have made it this many times as large.
@@ -91,22 +92,46 @@ impl Disk {
         journal.append_changes(changes);
     }
 
-    pub(super) fn compact_journal(&self, Layers { journal, open, .. }: &mut Layers) {
+    /// Bounds the journal's copy of the open layer: by a rewrite, or by an upload if there is no space for that.
+    pub(super) fn compact_journal(&self, state: &mut State) {
+        let is_uploading = state.layers.has_running_uploads();
+        let Layers { journal: Some(journal), open, .. } = &mut state.layers else { return };
         let slack = self.services.config.pack_size / SLACK_DIVISOR + SEGMENT_SIZE as u64;
         let max_bytes = MAX_GROWTH_FACTOR * (open.get_memory_bytes() + open.get_metadata_bytes()) + slack;
-        if let Some(journal) = journal.as_mut().filter(|journal| journal.get_open_bytes() > max_bytes) {
+        if journal.is_near_limit() && journal.has_large_open_changes() {
+            if !is_uploading {
+                self.start_upload(state);
+            }
+        } else if journal.get_open_bytes() > max_bytes {
             journal.replace_open_changes(iter_open_changes(open));
+        }
+    }
+
+    /// Waits until the journal may grow. Returns false if it could at once.
+    pub(super) async fn wait_for_journal_space(&self) -> Result<bool> {
+        let mut has_waited = false;
+        loop {
+            let progress = self.journal_progress.notified();
+            if self.state.lock().layers.has_journal_space() {
+                return Ok(has_waited);
+            }
+            has_waited = true;
+            self.run_until_closed(progress).await?;
         }
     }
 
     /// Frees the space that the journal no longer needs.
     pub(super) fn trim_journal(&self) {
-        if let Some(journal) = &mut self.state.lock().layers.journal {
+        let state = &mut *self.state.lock();
+        if let Some(journal) = &mut state.layers.journal {
             journal.truncate(self.durability.get_durable_generation());
             journal.trim();
             if journal.crash_count() > 0 && self.opened_at.elapsed() >= CRASH_LOOP_INTERVAL {
                 journal.set_crash_count(0);
             }
+            // An idle disk's changes must not keep the others waiting.
+            self.compact_journal(state);
+            self.journal_progress.notify_waiters();
         }
     }
 }

@@ -230,6 +230,16 @@ impl Layers {
         queued.chain(self.frozen.as_ref().map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))).sum()
     }
 
+    pub fn has_running_uploads(&self) -> bool {
+        self.queue.iter().any(|entry| matches!(entry, QueueEntry::Uploading(..)))
+    }
+
+    /// Returns false while writes should wait for the running uploads, whose data keeps the journal near its limit. That
+    /// can be far more than they hold in memory: overwritten blocks, and packs that have overtaken an earlier one.
+    pub fn has_journal_space(&self) -> bool {
+        !(self.journal.as_ref().is_some_and(WriteJournal::is_near_limit) && self.has_running_uploads())
+    }
+
     /// Returns the lowest pack that is reserved, or whose changes have not reached `staged`.
     pub fn find_lowest_pending_pack(&self) -> Option<PackPosition> {
         let queued = self.queue.iter().filter_map(|entry| match entry {

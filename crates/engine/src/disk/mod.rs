@@ -114,6 +114,8 @@ pub struct Disk {
     /// The queue of the disk's checkpointer.
     requests: mpsc::UnboundedSender<checkpointer::Request>,
     generation_committed: Notify,
+    /// Wakes the writes that wait for space in the journal.
+    journal_progress: Notify,
     history_saved: Notify,
     resized_elsewhere: Notify,
     /// See [`Self::begin_chain_compaction`].
@@ -175,6 +177,7 @@ impl Disk {
             pending_requests: PendingRequests::default(),
             requests,
             generation_committed: Notify::new(),
+            journal_progress: Notify::new(),
             history_saved: Notify::new(),
             resized_elsewhere: Notify::new(),
             chain_compaction: Arc::default(),

@@ -105,7 +105,7 @@ impl Disk {
             }
         });
         state.watched_blocks.range_mut(blocks).for_each(|(_, watched)| watched.write_count += 1);
-        self.compact_journal(&mut state.layers);
+        self.compact_journal(state);
         self.start_due_upload(state);
     }
 
@@ -146,7 +146,9 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
-        let state = self.lock_open_state().ok().filter(|state| state.access == Access::ReadWrite && !state.is_quiesced);
+        let is_writable =
+            |state: &State| state.access == Access::ReadWrite && !state.is_quiesced && state.layers.has_journal_space();
+        let state = self.lock_open_state().ok().filter(|state| is_writable(state));
         state.map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_some()
     }
 
@@ -182,7 +184,7 @@ impl Disk {
             })
         };
 
-        // An attempt is repeated only after a resize, another write or a pause. Its read is then served from memory.
+        // An attempt is repeated only after a resize, another write or a wait. Its read is then served from memory.
         loop {
             let is_end_whole = zeroes_disk_end();
             let whole_blocks =
@@ -194,6 +196,9 @@ impl Disk {
             let reads = partial_blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE));
             let old_blocks = futures::future::try_join_all(reads).await?;
             let admission = self.wait_for_memory().await?;
+            if self.wait_for_journal_space().await? {
+                continue;
+            }
             let mut changes = Changes::new();
             for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
                 let block_start = block * BLOCK_BYTES;
@@ -276,6 +281,7 @@ impl Disk {
         if !state.phase.is_closed() {
             state.layers.finish_upload(pack, stored);
             self.publish_generations(state);
+            self.journal_progress.notify_waiters();
         }
     }
 

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig, EngineError};
 use wakedisk_journal::{Budget, MappedFile, SEGMENT_SIZE};
-use wakedisk_test_support::Fault;
+use wakedisk_test_support::{Fault, Method};
 
 use super::script::*;
 use crate::fixture::{BLOCK_BYTES, Cluster, Gate, Host, Image, Journal, sleep_seconds};
@@ -263,4 +263,37 @@ async fn bulk_writes_survive_in_a_small_journal_while_gc_moves_and_deletes_their
         host.process.crash();
         cluster.assert_content("disk", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_wait_for_stalled_uploads_instead_of_filling_the_journal() {
+    let (mut scenario, budget) = (Scenario::start().await, Budget::new(16 << 20));
+    let journal = Journal::start_with_budget(&scenario.disk, budget.clone());
+    let gate = scenario.holder.hold_requests(Method::Put, "packs/");
+    let open_gate = async {
+        sleep_seconds(1).await;
+        gate.open();
+    };
+    // 12 MiB in memory, and twice that in the journal.
+    tokio::join!(scenario.write_blocks((0..3072).flat_map(|block| [block; 2])), open_gate);
+    assert_eq!(budget.get_overflow_count(), 0);
+    crash_and_resume(&mut scenario, &journal).await;
+    flush_and_assert_durable(&scenario).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn journals_of_idle_disks_make_space_for_those_of_others() {
+    let (cluster, budget) = (Cluster::default(), Budget::new(16 << 20));
+    let host = cluster.start_configured_host(|config| config.pack_size = 16 << 20).await;
+    let mut disks = Vec::new();
+    for index in 0..8 {
+        let disk = host.create_awake_disk(&format!("disk-{index}")).await;
+        Journal::start_with_budget(&disk, budget.clone());
+        // Less than a pack, and less than a rewrite needs.
+        Image::default().write_blocks(&disk, (0..512).chain(0..512)).await;
+        sleep_seconds(1).await;
+        disks.push(disk);
+    }
+    assert!(disks.iter().all(|disk| disk.has_complete_journal()));
+    assert!(budget.get_used_bytes() <= 12 << 20, "used_bytes={}", budget.get_used_bytes());
 }
