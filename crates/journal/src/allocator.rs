@@ -68,9 +68,14 @@ pub(crate) fn get_segment_range(index: u32) -> Range<usize> {
     start..start + SEGMENT_SIZE
 }
 
+pub(crate) struct ChargedSegment {
+    pub index: u32,
+    pub has_pages: bool,
+}
+
 pub(crate) struct Allocator {
     pub budget: Arc<Budget>,
-    /// The segments that have pages, in use or spare.
+    /// The segments that are in use, reserved or spare.
     charged_count: usize,
     /// Unused segments that have pages, the most recently used last.
     spare_indices: Vec<u32>,
@@ -95,25 +100,41 @@ impl Allocator {
     }
 
     pub fn allocate(&mut self, storage: &mut dyn Storage) -> Option<u32> {
+        let segment = self.charge_segment(storage.get_capacity())?;
+        if segment.has_pages || storage.allocate(get_segment_range(segment.index)) {
+            return Some(segment.index);
+        }
+        self.return_segment(storage, segment);
+        None
+    }
+
+    /// Like [`Self::allocate`], but leaves the allocation of the pages to the caller.
+    pub fn charge_segment(&mut self, capacity: usize) -> Option<ChargedSegment> {
         if let Some(index) = self.spare_indices.pop() {
             self.min_spare_count = self.min_spare_count.min(self.spare_indices.len());
-            return Some(index);
+            return Some(ChargedSegment { index, has_pages: true });
         }
         let index = self.released_indices.first().copied().unwrap_or(self.end_index);
-        let range = get_segment_range(index);
         if index == MAX_SEGMENT_COUNT
-            || range.end > storage.get_capacity()
+            || get_segment_range(index).end > capacity
             || !self.budget.try_charge(self.charged_count)
         {
-            return None;
-        } else if !storage.allocate(range.clone()) {
-            storage.release(range);
-            self.budget.segment_count.fetch_sub(1, Relaxed);
             return None;
         }
         self.charged_count += 1;
         self.end_index += u32::from(!self.released_indices.remove(&index));
-        Some(index)
+        Some(ChargedSegment { index, has_pages: false })
+    }
+
+    /// Undoes [`Self::charge_segment`], also after a failed allocation of the pages.
+    pub fn return_segment(&mut self, storage: &mut dyn Storage, ChargedSegment { index, has_pages }: ChargedSegment) {
+        if has_pages {
+            return self.free(index);
+        }
+        storage.release(get_segment_range(index));
+        self.released_indices.insert(index);
+        self.charged_count -= 1;
+        self.budget.segment_count.fetch_sub(1, Relaxed);
     }
 
     /// Returns whether the next segment would take a large journal further into the last quarter of the budget.

@@ -8,7 +8,7 @@ use wakedisk_format::{AttachmentId, ChangeSet, PackPosition};
 use crate::allocator::SMALL_SEGMENT_COUNT;
 use crate::header::{State, create_header, load_header, store_metadata};
 use crate::segments::{Kind, NoSpace, SegmentList};
-use crate::{Budget, Change, JournalError, SEGMENT_SIZE, Spill, Storage};
+use crate::{Budget, Change, JournalError, Reservation, SEGMENT_SIZE, Spill, Storage};
 
 /// The version of a head from which a journal starts.
 #[derive(Debug, Clone, Copy)]
@@ -85,6 +85,31 @@ impl WriteJournal {
     pub fn append_changes<'a>(&mut self, changes: impl IntoIterator<Item = Change<'a>>) {
         let (end, generation) = (self.list.segments.len(), self.generation() + 1);
         self.change_list(generation, |list| list.splice(end..end, Kind::Written, generation, changes));
+    }
+
+    /// Reserves the space for `change_count` changes of blocks and zeros, unless the journal does not cover them.
+    pub fn reserve_changes(&mut self, change_count: usize) -> Option<Reservation> {
+        let (generation, list) = (self.generation() + 1, &mut self.list);
+        (generation > list.state.base_generation)
+            .then(|| Reservation::new(&mut list.allocator, &*list.storage, generation, change_count))
+    }
+
+    /// Like [`Self::append_changes`], without a copy. Returns false, and adds nothing, if `reservation` has lacked space or
+    /// its generation has ended.
+    pub fn append_reservation(&mut self, reservation: Reservation) -> bool {
+        let is_covered = reservation.generation > self.generation().max(self.base_generation());
+        if !(is_covered && reservation.is_complete) {
+            self.cancel_reservation(reservation);
+            return false;
+        }
+        let (end, segments) = (self.list.segments.len(), reservation.into_segments(&mut self.list.allocator));
+        self.list.link_segments(end..end, segments);
+        true
+    }
+
+    pub fn cancel_reservation(&mut self, reservation: Reservation) {
+        let allocator = &mut self.list.allocator;
+        reservation.into_segments(allocator).into_iter().for_each(|segment| allocator.free(segment.index));
     }
 
     /// Ends the open generation.

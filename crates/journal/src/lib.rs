@@ -8,6 +8,7 @@ mod header;
 mod journal;
 mod mapped_file;
 mod memory;
+mod reservation;
 mod segments;
 mod storage;
 
@@ -17,6 +18,7 @@ pub use header::{HEADER_SIZE, MAX_METADATA_SIZE};
 pub use journal::{Origin, WriteJournal};
 pub use mapped_file::{MappedFile, read_boot_id};
 pub use memory::MemoryStorage;
+pub use reservation::Reservation;
 pub use storage::{Storage, StorageId};
 
 /// Why no guest may continue from a journal.

@@ -7,9 +7,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::ptr;
-use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering, compiler_fence};
 
 use az::{SaturatingAs, StrictAs};
+use parking_lot::Mutex;
 
 use crate::{HEADER_SIZE, Storage, StorageId};
 
@@ -18,16 +20,22 @@ const MIN_FILE_SIZE: usize = 1 << 20;
 
 /// Holds no file descriptor. The mapping keeps the file's exclusive lock, so a process that gets the lock knows that
 /// the previous owner has exited or dropped the journal.
-pub struct MappedFile {
+pub struct MappedFile(Arc<Mapping>);
+
+struct Mapping {
     address: *mut u8,
     capacity: usize,
-    file_size: usize,
+    file_size: AtomicUsize,
+    /// Keeps concurrent changes of `file_size` from shrinking the file.
+    growth_lock: Mutex<()>,
     path: PathBuf,
     id: StorageId,
 }
 
 // SAFETY: this value owns the mapping at `address`, which no thread has a reference into.
-unsafe impl Send for MappedFile {}
+unsafe impl Send for Mapping {}
+// SAFETY: the same, and the handles of a `Storage` access different ranges.
+unsafe impl Sync for Mapping {}
 
 /// Returns the random id that Linux chooses at each boot.
 pub fn read_boot_id() -> io::Result<u128> {
@@ -72,15 +80,22 @@ impl MappedFile {
             return Err(io::Error::last_os_error());
         }
         let id = StorageId { boot_id, file_id: get_file_id(&metadata) };
-        let mut mapped = Self { address: address.cast(), capacity, file_size, path: path.to_owned(), id };
+        let (file_size, growth_lock) = (file_size.into(), Mutex::new(()));
+        let mapped = Mapping { address: address.cast(), capacity, file_size, growth_lock, path: path.to_owned(), id };
         // Guest data stays out of core dumps, and a child process does not keep the lock.
         mapped.advise(0..capacity, libc::MADV_DONTDUMP)?;
         mapped.advise(0..capacity, libc::MADV_DONTFORK)?;
-        Ok(mapped)
+        Ok(Self(Arc::new(mapped)))
+    }
+}
+
+impl Mapping {
+    fn get_file_size(&self) -> usize {
+        self.file_size.load(Ordering::Acquire)
     }
 
     /// `range.start` is a multiple of the page size.
-    fn advise(&mut self, range: Range<usize>, advice: libc::c_int) -> io::Result<()> {
+    fn advise(&self, range: Range<usize>, advice: libc::c_int) -> io::Result<()> {
         assert!(range.end <= self.capacity, "range {range:?} exceeds the capacity of {} bytes", self.capacity);
         // SAFETY: `range` lies in the mapping, and nothing has a reference into that.
         match unsafe { libc::madvise(self.address.add(range.start).cast(), range.len(), advice) } {
@@ -89,55 +104,61 @@ impl MappedFile {
         }
     }
 
-    fn grow_file(&mut self, min_size: usize) -> io::Result<()> {
+    fn grow_file(&self, min_size: usize) -> io::Result<()> {
+        let _guard = self.growth_lock.lock();
         let (file, size) = (File::options().write(true).open(&self.path)?, min_size.next_power_of_two());
         if get_file_id(&file.metadata()?) != self.id.file_id {
             return Err(io::ErrorKind::NotFound.into());
         }
-        let size = size.min(self.capacity);
-        file.set_len(size as u64).map(|()| self.file_size = size)
+        let size = size.clamp(self.get_file_size(), self.capacity);
+        file.set_len(size as u64).map(|()| self.file_size.store(size, Ordering::Release))
     }
 
     fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
-        assert!(offset + length <= self.file_size, "{length} bytes at {offset} exceed file_size {}", self.file_size);
+        let file_size = self.get_file_size();
+        assert!(offset + length <= file_size, "{length} bytes at {offset} exceed file_size {file_size}");
         self.address.wrapping_add(offset)
     }
 }
 
 impl Storage for MappedFile {
     fn get_id(&self) -> StorageId {
-        self.id
+        self.0.id
+    }
+
+    fn share(&self) -> Box<dyn Storage> {
+        Box::new(Self(self.0.clone()))
     }
 
     fn get_capacity(&self) -> usize {
-        self.capacity
+        self.0.capacity
     }
 
     /// On a full filesystem, the first access to a page would raise `SIGBUS`, whereas `MADV_POPULATE_WRITE` fails.
     fn allocate(&mut self, range: Range<usize>) -> bool {
-        if range.end > self.capacity || range.end > self.file_size && self.grow_file(range.end).is_err() {
+        if range.end > self.0.capacity || range.end > self.0.get_file_size() && self.0.grow_file(range.end).is_err() {
             return false;
         }
-        self.advise(range.start - range.start % get_page_size()..range.end, libc::MADV_POPULATE_WRITE).is_ok()
+        self.0.advise(range.start - range.start % get_page_size()..range.end, libc::MADV_POPULATE_WRITE).is_ok()
     }
 
     fn release(&mut self, range: Range<usize>) {
-        let (end, page_size) = (range.end.min(self.file_size), get_page_size());
+        let (end, page_size) = (range.end.min(self.0.get_file_size()), get_page_size());
         let pages = range.start.next_multiple_of(page_size)..end - end % page_size;
         if !pages.is_empty() {
             // After a failure, the pages are freed with the file.
-            let _ = self.advise(pages, libc::MADV_REMOVE);
+            let _ = self.0.advise(pages, libc::MADV_REMOVE);
         }
     }
 
     fn read(&self, offset: usize, buffer: &mut [u8]) {
         // SAFETY: the source lies in the mapping, which `buffer` cannot overlap.
-        unsafe { ptr::copy_nonoverlapping(self.get_pointer(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
+        unsafe { ptr::copy_nonoverlapping(self.0.get_pointer(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
     }
 
     fn write(&mut self, offset: usize, data: &[u8]) {
         // SAFETY: the destination lies in the mapping, which `data` cannot overlap.
-        unsafe { ptr::copy_nonoverlapping(data.as_ptr(), self.get_pointer(offset, data.len()), data.len()) }
+        unsafe { ptr::copy_nonoverlapping(data.as_ptr(), self.0.get_pointer(offset, data.len()), data.len()) }
     }
 
     fn commit(&mut self, offset: usize, word: u64) {
@@ -145,12 +166,12 @@ impl Storage for MappedFile {
         // A process that is killed completes every store that it has executed, so only their program order matters.
         compiler_fence(Ordering::SeqCst);
         // SAFETY: the word is aligned, and lies in the mapping.
-        unsafe { AtomicU64::from_ptr(self.get_pointer(offset, 8).cast()) }.store(word.to_le(), Ordering::Relaxed);
+        unsafe { AtomicU64::from_ptr(self.0.get_pointer(offset, 8).cast()) }.store(word.to_le(), Ordering::Relaxed);
         compiler_fence(Ordering::SeqCst);
     }
 }
 
-impl Drop for MappedFile {
+impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: this value owns the mapping.
         unsafe { libc::munmap(self.address.cast(), self.capacity) };

@@ -80,6 +80,10 @@ impl Storage for MemoryStorage {
         self.0.lock().id
     }
 
+    fn share(&self) -> Box<dyn Storage> {
+        Box::new(self.clone())
+    }
+
     fn get_capacity(&self) -> usize {
         CAPACITY
     }

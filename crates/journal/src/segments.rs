@@ -34,7 +34,7 @@ pub(crate) enum Kind {
 }
 
 pub(crate) struct Segment {
-    index: u32,
+    pub index: u32,
     /// The bytes of its entries.
     size: usize,
     crc_state: u64,
@@ -46,12 +46,16 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    fn new(index: u32, kind: Kind, generation: u64) -> Self {
+    pub fn new(index: u32, kind: Kind, generation: u64) -> Self {
         Self { index, size: 0, crc_state: INITIAL_CRC_STATE, kind, generation, generation_offset: 0 }
     }
 
     fn get_entries_offset(&self) -> usize {
         get_segment_range(self.index).start + WORD_SIZE
+    }
+
+    pub fn has_room(&self, entry: &EncodedEntry) -> bool {
+        self.size + entry.get_size() <= MAX_ENTRIES_SIZE
     }
 
     fn add_to_checksum(&mut self, parts: &[&[u8]]) {
@@ -68,7 +72,7 @@ impl Segment {
     }
 
     /// The bytes of `parts` count only from the next [`Self::commit`] on.
-    fn append_bytes(&mut self, storage: &mut dyn Storage, generation: u64, parts: &[&[u8]]) {
+    pub fn append_bytes(&mut self, storage: &mut dyn Storage, generation: u64, parts: &[&[u8]]) {
         for part in parts {
             storage.write(self.get_entries_offset() + self.size, part);
             self.record_entry(generation, part.len());
@@ -168,8 +172,9 @@ impl SegmentList {
             .filter(|segment| segment.kind == kind && (kind == Kind::Written || segment.generation == generation));
         for change in changes {
             let entry = EncodedEntry::new(generation, change);
-            let has_room = |segment: &&mut Segment| segment.size + entry.get_size() <= MAX_ENTRIES_SIZE;
-            if let Some(segment) = added.last_mut().or(previous.as_deref_mut()).filter(has_room) {
+            if let Some(segment) =
+                added.last_mut().or(previous.as_deref_mut()).filter(|segment| segment.has_room(&entry))
+            {
                 segment.append_bytes(storage, generation, &entry.get_parts());
             } else if entry.get_size() <= MAX_ENTRIES_SIZE
                 && let Some(index) = self.allocator.allocate(storage)
@@ -210,7 +215,7 @@ impl SegmentList {
     }
 
     /// Replaces the segments at `positions` by `added`, and commits what has been appended to the preceding segment.
-    fn link_segments(&mut self, positions: Range<usize>, added: Vec<Segment>) {
+    pub fn link_segments(&mut self, positions: Range<usize>, added: Vec<Segment>) {
         let mut next_index = self.segments.get(positions.end).map(|segment| segment.index);
         for segment in added.iter().rev() {
             segment.commit(&mut *self.storage, next_index.replace(segment.index));

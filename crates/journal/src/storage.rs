@@ -15,6 +15,9 @@ pub struct StorageId {
 pub trait Storage: Send {
     fn get_id(&self) -> StorageId;
 
+    /// Returns another handle of the same bytes. Only one handle at a time may access a range.
+    fn share(&self) -> Box<dyn Storage>;
+
     /// Returns the offset below which ranges can be allocated.
     fn get_capacity(&self) -> usize;
 

@@ -8,7 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_format::{AttachmentId, BLOCK_SIZE, ChangeSet, Location, Masks, PackId, PackPosition};
 use wakedisk_journal::{
-    Budget, Change, JournalError, MappedFile, MemoryStorage, Origin, SEGMENT_SIZE, Storage, StorageId, WriteJournal,
+    Budget, Change, JournalError, MappedFile, MemoryStorage, Origin, Reservation, SEGMENT_SIZE, Storage, StorageId,
+    WriteJournal,
 };
 
 /// The value of each block that a generation changes. A block of zeros has the value 0.
@@ -294,4 +295,73 @@ fn file_grows_stays_locked_without_a_descriptor_and_is_refused_once_truncated() 
         std::fs::File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
         assert!(matches!(open_journal(open_file().unwrap()), Err(JournalError::Damaged(_))), "size={size}");
     }
+}
+
+fn reserve_blocks(journal: &mut WriteJournal, blocks: std::ops::Range<u64>, value: u32) -> Reservation {
+    let blocks = encode_blocks(&blocks.map(|block| (block, value)).collect());
+    let mut reservation = journal.reserve_changes(blocks.len()).unwrap();
+    reservation.write_changes(iter_changes(&blocks));
+    reservation
+}
+
+#[test]
+fn reservations_take_effect_atomically_and_in_the_order_of_their_appends() {
+    let create_changes = |parts: &[(std::ops::Range<u64>, u32)]| {
+        Changes::from_iter(parts.iter().flat_map(|(blocks, value)| blocks.clone().map(|block| (block, *value))))
+    };
+    let parts = [(0..3, 1), (2..40, 2), (30..70, 3), (69..71, 4)];
+    let (states, mut seen_counts) = ([1, 2, 3, 4].map(|count| create_changes(&parts[..count])), Vec::new());
+    for change_count in 0.. {
+        let storage = MemoryStorage::default();
+        let mut journal = create_journal(storage.clone(), &Budget::new(1 << 30));
+        append_blocks(&mut journal, 0..3, 1);
+        storage.crash_after(change_count);
+        let reservations = [reserve_blocks(&mut journal, 30..70, 3), reserve_blocks(&mut journal, 2..40, 2)];
+        assert!(reservations.into_iter().rev().all(|reservation| journal.append_reservation(reservation)));
+        append_blocks(&mut journal, 69..71, 4);
+        let changes = read_generations(&open_journal(storage.take_snapshot()).unwrap()).remove(&1).unwrap();
+        seen_counts.push(states.iter().position(|state| *state == changes).expect("a request is torn") + 1);
+        if !storage.has_crashed() {
+            break;
+        }
+    }
+    seen_counts.dedup();
+    assert_eq!(seen_counts, [1, 2, 3, 4]);
+}
+
+#[test]
+fn reservation_without_space_or_of_an_ended_generation_adds_nothing_and_frees_its_segments() {
+    let (storage, budget) = (MemoryStorage::default(), Budget::new(10 * SEGMENT_SIZE as u64));
+    let mut journal = create_journal(storage.clone(), &budget);
+    append_blocks(&mut journal, 0..1, 1);
+    let ended = reserve_blocks(&mut journal, 0..32, 2);
+    journal.record_cut();
+    assert!(!journal.append_reservation(ended));
+    storage.set_full(true);
+    let without_pages = reserve_blocks(&mut journal, 0..64, 3);
+    assert!(!journal.append_reservation(without_pages));
+    storage.set_full(false);
+    let without_budget = reserve_blocks(&mut journal, 0..160, 4);
+    assert!(!journal.append_reservation(without_budget));
+    assert_eq!(read_generations(&open_journal(storage.take_snapshot()).unwrap()), [(1, [(0, 1)].into())].into());
+    journal.close();
+    assert_eq!((budget.get_used_bytes(), budget.get_overflow_count(), storage.list_pages().len()), (0, 0, 1));
+}
+
+#[test]
+fn threads_fill_reservations_while_the_file_grows() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (path, budget) = (directory.path().join("journal"), Budget::new(1 << 30));
+    let mut journal = create_journal(MappedFile::create(&path, budget.get_max_journal_size(), 1).unwrap(), &budget);
+    let mut reservations = Vec::from_iter((0..16).map(|_| journal.reserve_changes(256).unwrap()));
+    let expected = Changes::from_iter((0..16 * 256).map(|block| (block, 1)));
+    let blocks = encode_blocks(&expected);
+    std::thread::scope(|scope| {
+        for (reservation, blocks) in reservations.iter_mut().zip(blocks.chunks(256)) {
+            scope.spawn(|| reservation.write_changes(iter_changes(blocks)));
+        }
+    });
+    assert!(reservations.into_iter().all(|reservation| journal.append_reservation(reservation)));
+    drop(journal);
+    assert_eq!(read_generations(&open_journal(MappedFile::open(&path, 0, 1).unwrap()).unwrap())[&1], expected);
 }

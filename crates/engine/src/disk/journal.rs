@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_format::PackPosition;
-use wakedisk_journal::{Budget, Change, Origin, SEGMENT_SIZE, Storage, WriteJournal};
+use wakedisk_journal::{Budget, Change, Origin, Reservation, SEGMENT_SIZE, Storage, WriteJournal};
 
 use super::Disk;
 use super::layers::Layers;
@@ -16,6 +16,8 @@ use crate::packs::layer::Layer;
 const MAX_GROWTH_FACTOR: u64 = 3;
 /// That copy may also have `pack_size` divided by this.
 const SLACK_DIVISOR: u64 = 16;
+/// A request with this many changes copies them outside the disk's lock. It leaves up to one segment partly unused.
+const MIN_RESERVED_CHANGE_COUNT: usize = 32;
 /// A crash counts towards a crash loop if it follows the disk's resumption within this time.
 pub(super) const CRASH_LOOP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -30,6 +32,22 @@ pub(super) fn record_uploads_in_journal(State { layers, next_pack, .. }: &mut St
     if let Some(journal) = &mut layers.journal {
         let last_pack = PackPosition { sequence: next_pack.sequence - 1, ..*next_pack };
         journal.begin_upload(last_pack, iter_open_changes(&layers.open));
+    }
+}
+
+/// A request's changes in segments that the journal does not name yet. It must be dropped outside the disk's lock.
+pub(super) struct JournalCopy<'a> {
+    disk: &'a Disk,
+    reservation: Option<Reservation>,
+}
+
+impl Drop for JournalCopy<'_> {
+    fn drop(&mut self) {
+        if let Some(reservation) = self.reservation.take()
+            && let Some(journal) = &mut self.disk.state.lock().layers.journal
+        {
+            journal.cancel_reservation(reservation);
+        }
     }
 }
 
@@ -82,14 +100,37 @@ impl Disk {
         self.state.lock().layers.journal.take().into_iter().for_each(WriteJournal::abandon);
     }
 
-    /// Rule `JournalBeforeCompleting`.
-    pub(super) fn append_to_journal<'a>(&self, layers: &mut Layers, changes: impl Iterator<Item = Change<'a>>) {
-        let Some(journal) = &mut layers.journal else { return };
+    fn get_writable_journal<'a>(&self, layers: &'a mut Layers) -> Option<&'a mut WriteJournal> {
+        let journal = layers.journal.as_mut()?;
         // A guest that waits for each flush thus reuses the same few pages.
         if layers.unflushed_since.is_none() {
             journal.truncate(self.durability.get_durable_generation());
         }
-        journal.append_changes(changes);
+        Some(journal)
+    }
+
+    /// Does the slow part of [`Self::append_to_journal`] for a large request. The caller does not hold the disk's lock.
+    pub(super) fn copy_to_journal<'a>(&self, changes: impl ExactSizeIterator<Item = Change<'a>>) -> JournalCopy<'_> {
+        let reserve = || self.get_writable_journal(&mut self.state.lock().layers)?.reserve_changes(changes.len());
+        let mut reservation = (changes.len() >= MIN_RESERVED_CHANGE_COUNT).then(reserve).flatten();
+        if let Some(reservation) = &mut reservation {
+            reservation.write_changes(changes);
+        }
+        JournalCopy { disk: self, reservation }
+    }
+
+    /// `copy` is that of `changes`. Rule `JournalBeforeCompleting`.
+    pub(super) fn append_to_journal<'a>(
+        &self,
+        layers: &mut Layers,
+        changes: impl Iterator<Item = Change<'a>>,
+        copy: &mut JournalCopy,
+    ) {
+        if let Some(journal) = self.get_writable_journal(layers)
+            && !copy.reservation.take().is_some_and(|reservation| journal.append_reservation(reservation))
+        {
+            journal.append_changes(changes);
+        }
     }
 
     /// Bounds the journal's copy of the open layer: by a rewrite, or by an upload if there is no space for that.

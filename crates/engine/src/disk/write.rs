@@ -13,7 +13,7 @@ use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, PackPosition};
 use wakedisk_store::Class;
 
 use super::Disk;
-use super::journal::record_uploads_in_journal;
+use super::journal::{JournalCopy, record_uploads_in_journal};
 use super::read::get_block_range;
 use super::state::{Access, State};
 use crate::error::{EngineError, Result};
@@ -94,8 +94,8 @@ impl Disk {
     }
 
     /// Applies one request at a single point in the write order, so that no generation has only part of it.
-    fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes) {
-        self.append_to_journal(&mut state.layers, changes.iter().map(Change::to_journal_change));
+    fn apply_changes(&self, state: &mut State, blocks: Range<u64>, changes: Changes, copy: &mut JournalCopy) {
+        self.append_to_journal(&mut state.layers, changes.iter().map(Change::to_journal_change), copy);
         state.layers.apply_write(&self.memory, |open| {
             for change in changes {
                 match change {
@@ -146,10 +146,11 @@ impl Disk {
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
         self.append_blocks(&mut changes, blocks.start, data);
+        let mut copy = self.copy_to_journal(changes.iter().map(Change::to_journal_change));
         let is_writable =
             |state: &State| state.access == Access::ReadWrite && !state.is_quiesced && state.layers.has_journal_space();
         let state = self.lock_open_state().ok().filter(|state| is_writable(state));
-        state.map(|mut state| self.apply_changes(&mut state, blocks, changes)).is_some()
+        state.map(|mut state| self.apply_changes(&mut state, blocks, changes, &mut copy)).is_some()
     }
 
     /// The result must be kept until the write's memory is charged.
@@ -219,13 +220,14 @@ impl Disk {
                 }
             }
             let paused_epoch = {
+                let mut copy = self.copy_to_journal(changes.iter().map(Change::to_journal_change));
                 let mut state = self.lock_open_state()?;
                 let is_current =
                     is_end_whole == zeroes_disk_end() && watch.as_ref().is_none_or(|watch| !watch.has_conflict(&state));
                 match state.access {
                     Access::ReadWrite if state.is_quiesced => None,
                     Access::ReadWrite if is_current => {
-                        self.apply_changes(&mut state, blocks, changes);
+                        self.apply_changes(&mut state, blocks, changes, &mut copy);
                         return Ok(());
                     }
                     Access::ReadWrite => continue,
