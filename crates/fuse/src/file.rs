@@ -8,6 +8,7 @@ use az::{SaturatingAs, StrictAs};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 use tokio::sync::watch;
@@ -45,6 +46,8 @@ pub struct DeviceFile {
     options: FileOptions,
     pub status: watch::Sender<Status>,
     state_file: StateFile,
+    /// Held from the count of an `OPEN` or `RELEASE` until its reply, so that a crash leaves at most one between them.
+    count_lock: Mutex<()>,
 }
 
 /// A request that waits for the device.
@@ -57,7 +60,7 @@ pub struct PendingRequest {
 impl DeviceFile {
     pub fn new(device: Arc<dyn BlockDevice>, options: FileOptions, state_file: StateFile) -> io::Result<Self> {
         let status = watch::Sender::new(Status { state: state_file.read_state()?, are_opens_refused: false });
-        Ok(Self { device, options, status, state_file })
+        Ok(Self { device, options, status, state_file, count_lock: Mutex::new(()) })
     }
 
     /// Applies `update`, and stores the result for the next server.
@@ -76,6 +79,7 @@ impl DeviceFile {
         Request { unique, operation }: Request,
         send_reply: impl FnOnce(Result<&[u8], Errno>),
     ) -> Option<PendingRequest> {
+        let _guard = matches!(operation, Operation::Open | Operation::Release).then(|| self.count_lock.lock());
         let result = match operation {
             Operation::Read { offset, length } => return self.start_read(offset, length, send_reply),
             Operation::Write { offset, data, is_sync } => return self.start_write(offset, data, is_sync, send_reply),
@@ -241,4 +245,22 @@ fn counts_a_resent_open_or_release_once() {
         file.start_operation(Request { unique, operation }, |result| assert!(result.is_ok()));
         assert_eq!(state_file.read_state().unwrap().open_count, expected_count, "unique={unique:#x}");
     }
+}
+
+#[test]
+fn counts_no_other_open_before_the_reply_to_the_last() {
+    let (state_file, device) = (StateFile::create().unwrap(), Arc::new(wakedisk_block::MemoryDevice::new(4096)));
+    let options = FileOptions { owner: Owner { user_id: 0, group_id: 0 }, is_mappable: false };
+    let file = DeviceFile::new(device, options, state_file.clone()).unwrap();
+    let send_opens = |thread_index: u64| {
+        for unique in (1..=2000).map(|index| index * 4 + thread_index) {
+            let send_reply = |_: Result<&[u8], Errno>| {
+                std::thread::yield_now();
+                assert_eq!(state_file.read_state().unwrap().last_counted_request, unique);
+            };
+            file.start_operation(Request { unique, operation: Operation::Open }, send_reply);
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|index| _ = scope.spawn(move || send_opens(index))));
+    assert_eq!(state_file.read_state().unwrap().open_count, 8000);
 }

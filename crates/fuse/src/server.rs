@@ -1,4 +1,4 @@
-//! The server of one file. One task receives, executes and answers all its requests.
+//! The server of one file. One task receives, executes and answers its requests, and a second reader joins it during a backlog.
 
 use std::cell::RefCell;
 use std::io;
@@ -25,6 +25,8 @@ use crate::protocol::{MAX_IN_FLIGHT_COUNT, MAX_REQUEST_SIZE, MAX_TRANSFER_SIZE, 
 
 /// After this many requests the task yields to the other connections of its thread.
 const MAX_REQUESTS_PER_POLL: usize = 128;
+/// After this many requests without a pause, a second reader starts. See `journal/file-protocol.md`.
+const BACKLOG_REQUEST_COUNT: usize = 8;
 const LEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 thread_local! {
@@ -191,15 +193,26 @@ struct InFlight {
     requests: InFlightRequests<usize>,
     byte_count: usize,
     budget: MemoryBudget,
+    /// At most one, which yields the result of [`answer_requests`].
+    extra_readers: InFlightRequests<Option<(u64, PendingRequest)>>,
 }
 
 impl InFlight {
     /// The size of a request is unknown until it has been read, so this assumes the largest.
     fn has_capacity(&mut self) -> bool {
-        let has_capacity = self.requests.len() < MAX_IN_FLIGHT_COUNT.into()
-            && self.budget.try_admit(self.byte_count, MAX_TRANSFER_SIZE);
+        let has_capacity = self.requests.len() + self.extra_readers.len() < MAX_IN_FLIGHT_COUNT.into()
+            && self.budget.try_admit(self.byte_count, (1 + self.extra_readers.len()) * MAX_TRANSFER_SIZE);
         self.budget.set_usage(self.byte_count);
         has_capacity
+    }
+
+    fn start_extra_reader(&mut self, connection: &Arc<Connection>, file: &Arc<DeviceFile>) {
+        if self.extra_readers.is_empty() && self.has_capacity() {
+            let (connection, file, scope) = (connection.clone(), file.clone(), file.device.get_guest_scope());
+            // The main task detects the end of the connection.
+            let reader = async move { answer_requests(&connection, &file, &mut (0..MAX_REQUESTS_PER_POLL)).ok()? };
+            self.extra_readers.push(spawn_task(scope.instrument(reader)).map(|result| result.ok()?).boxed());
+        }
     }
 
     fn add_request(&mut self, connection: Arc<Connection>, unique: u64, request: PendingRequest) {
@@ -226,6 +239,12 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
                 in_flight.byte_count -= byte_count;
                 continue;
             }
+            result = in_flight.extra_readers.wait_for_next(), if !in_flight.extra_readers.is_empty() => {
+                if let Some((unique, pending)) = result.flatten() {
+                    in_flight.add_request(connection.clone(), unique, pending);
+                }
+                continue;
+            }
             readiness = connection.wait_for_requests(), if has_capacity => readiness,
         };
         match readiness.map(|mut readiness| readiness.try_io(|_| receive_batch(&connection, &file, &mut in_flight))) {
@@ -241,22 +260,42 @@ async fn serve_requests(connection: Arc<Connection>, file: Arc<DeviceFile>, shut
             }
         }
     }
+    while let Some(result) = in_flight.extra_readers.wait_for_next().await {
+        if let Some((unique, pending)) = result {
+            in_flight.add_request(connection.clone(), unique, pending);
+        }
+    }
     while in_flight.requests.wait_for_next().await.is_some() {}
 }
 
 /// Starts requests while `in_flight` has capacity. Fails with `WouldBlock` if no further one is queued.
-fn receive_batch(connection: &Arc<Connection>, file: &DeviceFile, in_flight: &mut InFlight) -> io::Result<()> {
+fn receive_batch(connection: &Arc<Connection>, file: &Arc<DeviceFile>, in_flight: &mut InFlight) -> io::Result<()> {
+    let mut indices = 0..MAX_REQUESTS_PER_POLL;
+    while !indices.is_empty() && in_flight.has_capacity() {
+        let request_count = if indices.start == 0 { BACKLOG_REQUEST_COUNT } else { MAX_REQUESTS_PER_POLL };
+        match answer_requests(connection, file, &mut indices.by_ref().take(request_count))? {
+            Some((unique, pending)) => in_flight.add_request(connection.clone(), unique, pending),
+            None => in_flight.start_extra_reader(connection, file),
+        }
+    }
+    Ok(())
+}
+
+/// Answers one request for each of `indices`. Returns early with the id of a request that must wait, and fails with
+/// `WouldBlock` if no further one is queued.
+fn answer_requests(
+    connection: &Connection,
+    file: &DeviceFile,
+    indices: &mut impl Iterator<Item = usize>,
+) -> io::Result<Option<(u64, PendingRequest)>> {
     REQUEST_BUFFER.with_borrow_mut(|buffer| {
-        for _ in 0..MAX_REQUESTS_PER_POLL {
+        for _ in indices {
             let request = decode_request(connection.read_request(buffer)?).ok_or(io::ErrorKind::InvalidData)?;
             let unique = request.unique;
             if let Some(pending) = file.start_operation(request, |result| connection.send_reply(unique, result)) {
-                in_flight.add_request(connection.clone(), unique, pending);
-                if !in_flight.has_capacity() {
-                    break;
-                }
+                return Ok(Some((unique, pending)));
             }
         }
-        Ok(())
+        Ok(None)
     })
 }
