@@ -15,6 +15,8 @@ pub const SEGMENT_SIZE: usize = 17 * 4096;
 pub(crate) const MAX_SEGMENT_COUNT: u32 = (1 << 18) - 1;
 /// Only a journal with fewer segments gets the last eighth of the budget, so bulk writers cannot take that of the others.
 pub(crate) const SMALL_SEGMENT_COUNT: usize = 16;
+/// 2 MiB, which last for 5 ms of small writes.
+const MAX_PREALLOCATED_COUNT: usize = 32;
 /// A spare segment is released once it has been unused for this many calls of [`Allocator::trim`].
 const IDLE_TRIM_COUNT: u32 = 20;
 /// Bounds the time for which one [`Allocator::trim`] delays the disk's writes.
@@ -114,6 +116,11 @@ impl Allocator {
             self.min_spare_count = self.min_spare_count.min(self.spare_indices.len());
             return Some(ChargedSegment { index, has_pages: true });
         }
+        self.charge_new_segment(capacity)
+    }
+
+    /// Like [`Self::charge_segment`], but takes no spare one.
+    pub fn charge_new_segment(&mut self, capacity: usize) -> Option<ChargedSegment> {
         let index = self.released_indices.first().copied().unwrap_or(self.end_index);
         if index == MAX_SEGMENT_COUNT
             || get_segment_range(index).end > capacity
@@ -135,6 +142,13 @@ impl Allocator {
         self.released_indices.insert(index);
         self.charged_count -= 1;
         self.budget.segment_count.fetch_sub(1, Relaxed);
+    }
+
+    /// Returns how many spare segments to add, if a large journal is about to run out of them.
+    pub fn get_preallocation_count(&self) -> Option<usize> {
+        let count = (self.charged_count / 2).min(MAX_PREALLOCATED_COUNT);
+        let is_due = self.charged_count >= SMALL_SEGMENT_COUNT && self.spare_indices.len() < count;
+        (is_due && !self.budget.is_near_limit()).then_some(count)
     }
 
     /// Returns whether the next segment would take a large journal further into the last quarter of the budget.

@@ -8,7 +8,7 @@ use wakedisk_format::{AttachmentId, ChangeSet, PackPosition};
 use crate::allocator::SMALL_SEGMENT_COUNT;
 use crate::header::{State, create_header, load_header, store_metadata};
 use crate::segments::{Kind, NoSpace, SegmentList};
-use crate::{Budget, Change, JournalError, Reservation, SEGMENT_SIZE, Spill, Storage};
+use crate::{Budget, Change, JournalError, Preallocation, Reservation, SEGMENT_SIZE, Spill, Storage};
 
 /// The version of a head from which a journal starts.
 #[derive(Debug, Clone, Copy)]
@@ -26,6 +26,7 @@ pub struct WriteJournal {
     attachment_id: AttachmentId,
     metadata: Vec<u8>,
     list: SegmentList,
+    is_preallocating: bool,
 }
 
 impl WriteJournal {
@@ -35,7 +36,7 @@ impl WriteJournal {
         let state = State { wake_nonce, base_generation: generation, generation, ..State::default() };
         create_header(&mut *storage, attachment_id, &state, &metadata);
         let list = SegmentList::load(storage, budget, state).expect("an empty list has no segment to verify");
-        Self { attachment_id, metadata, list }
+        Self { attachment_id, metadata, list, is_preallocating: false }
     }
 
     /// Verifies all that an earlier process has left in `storage`.
@@ -45,7 +46,7 @@ impl WriteJournal {
         attachment_id: AttachmentId,
     ) -> Result<Self, JournalError> {
         let (state, metadata) = load_header(&*storage, attachment_id)?;
-        Ok(Self { attachment_id, metadata, list: SegmentList::load(storage, budget, state)? })
+        Ok(Self { attachment_id, metadata, list: SegmentList::load(storage, budget, state)?, is_preallocating: false })
     }
 
     pub fn attachment_id(&self) -> AttachmentId {
@@ -110,6 +111,20 @@ impl WriteJournal {
     pub fn cancel_reservation(&mut self, reservation: Reservation) {
         let allocator = &mut self.list.allocator;
         reservation.into_segments(allocator).into_iter().for_each(|segment| allocator.free(segment.index));
+    }
+
+    /// Returns the segments that this journal will need soon, if it is growing. Only one result exists at a time.
+    pub fn begin_preallocation(&mut self) -> Option<Preallocation> {
+        let SegmentList { allocator, storage, .. } = &mut self.list;
+        let count = allocator.get_preallocation_count().filter(|_| !self.is_preallocating)?;
+        let segments = Vec::from_iter((0..count).map_while(|_| allocator.charge_new_segment(storage.get_capacity())));
+        self.is_preallocating = !segments.is_empty();
+        self.is_preallocating.then(|| Preallocation { storage: storage.share(), segments })
+    }
+
+    pub fn finish_preallocation(&mut self, Preallocation { mut storage, segments }: Preallocation) {
+        segments.into_iter().rev().for_each(|segment| self.list.allocator.return_segment(&mut *storage, segment));
+        self.is_preallocating = false;
     }
 
     /// Ends the open generation.

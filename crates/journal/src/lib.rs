@@ -18,7 +18,7 @@ pub use header::{HEADER_SIZE, MAX_METADATA_SIZE};
 pub use journal::{Origin, WriteJournal};
 pub use mapped_file::{MappedFile, read_boot_id};
 pub use memory::MemoryStorage;
-pub use reservation::Reservation;
+pub use reservation::{Preallocation, Reservation};
 pub use storage::{Storage, StorageId};
 
 /// Why no guest may continue from a journal.

@@ -1,4 +1,4 @@
-//! Segments that one request fills without access to its journal, so that large writes copy their data in parallel.
+//! Segments that a thread works on without access to their journal, so that copies and page faults run in parallel.
 
 use crate::allocator::{Allocator, ChargedSegment, get_segment_range};
 use crate::entry::EncodedEntry;
@@ -53,5 +53,19 @@ impl Reservation {
     pub(crate) fn into_segments(mut self, allocator: &mut Allocator) -> Vec<Segment> {
         self.unused.into_iter().for_each(|segment| allocator.return_segment(&mut *self.storage, segment));
         self.filled
+    }
+}
+
+/// New segments that become spare once they have pages. It must be returned to its journal, unless that has ended.
+pub struct Preallocation {
+    pub(crate) storage: Box<dyn Storage>,
+    pub(crate) segments: Vec<ChargedSegment>,
+}
+
+impl Preallocation {
+    pub fn allocate_pages(&mut self) {
+        for segment in &mut self.segments {
+            segment.has_pages = self.storage.allocate(get_segment_range(segment.index));
+        }
     }
 }

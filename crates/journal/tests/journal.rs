@@ -365,3 +365,23 @@ fn threads_fill_reservations_while_the_file_grows() {
     drop(journal);
     assert_eq!(read_generations(&open_journal(MappedFile::open(&path, 0, 1).unwrap()).unwrap())[&1], expected);
 }
+
+#[test]
+fn only_a_large_journal_preallocates_and_its_next_appends_need_no_new_segment() {
+    let (storage, budget) = (MemoryStorage::default(), Budget::new(1 << 30));
+    let mut journal = create_journal(storage.clone(), &budget);
+    append_blocks(&mut journal, 0..15 * 16, 1);
+    assert!(journal.begin_preallocation().is_none());
+    append_blocks(&mut journal, 0..16, 2);
+    for (is_full, expected_segment_count) in [(true, 16), (false, 24)] {
+        storage.set_full(is_full);
+        let mut preallocation = journal.begin_preallocation().unwrap();
+        assert!(journal.begin_preallocation().is_none());
+        preallocation.allocate_pages();
+        journal.finish_preallocation(preallocation);
+        assert_eq!(budget.get_used_bytes(), expected_segment_count * SEGMENT_SIZE as u64);
+    }
+    append_blocks(&mut journal, 0..8 * 16, 3);
+    assert_eq!(budget.get_used_bytes(), 24 * SEGMENT_SIZE as u64);
+    assert_eq!(read_generations(&open_journal(storage.take_snapshot()).unwrap())[&1][&127], 3);
+}

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_format::PackPosition;
-use wakedisk_journal::{Budget, Change, Origin, Reservation, SEGMENT_SIZE, Storage, WriteJournal};
+use wakedisk_journal::{Budget, Change, Origin, Preallocation, Reservation, SEGMENT_SIZE, Storage, WriteJournal};
+use wakedisk_store::Pool;
 
 use super::Disk;
 use super::layers::Layers;
@@ -130,7 +131,20 @@ impl Disk {
             && !copy.reservation.take().is_some_and(|reservation| journal.append_reservation(reservation))
         {
             journal.append_changes(changes);
+            journal.begin_preallocation().into_iter().for_each(|preallocation| self.spawn_preallocation(preallocation));
         }
+    }
+
+    /// Allocating a page costs a small write more than copying its block does.
+    fn spawn_preallocation(&self, mut preallocation: Preallocation) {
+        let disk = self.to_arc();
+        let allocate_pages = move || {
+            preallocation.allocate_pages();
+            if let Some(journal) = &mut disk.state.lock().layers.journal {
+                journal.finish_preallocation(preallocation);
+            }
+        };
+        self.services.environment.spawn_job(Pool::Compute, Box::new(allocate_pages));
     }
 
     /// Bounds the journal's copy of the open layer: by a rewrite, or by an upload if there is no space for that.
