@@ -65,6 +65,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="a release build of wakedisk")
     parser.add_argument("--rounds", type=int, default=9)
+    parser.add_argument("--depths", type=int, nargs="+", default=[1, 32])
     args = parser.parse_args()
     with (
         start_cluster(args.binary) as cluster,
@@ -80,7 +81,7 @@ def main() -> None:
             "unjournaled": create_warm_disk(unjournaled_cluster, "nbd", [], []),
         }
         for pattern in ["randread", "randwrite"]:
-            for depth in [1, 32]:
+            for depth in args.depths:
                 compare_disks(disks, pattern, depth, args.rounds)
 
 
