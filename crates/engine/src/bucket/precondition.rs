@@ -136,3 +136,17 @@ impl StoredHead {
         Precondition::require_head_version(&self.key, &self.head, || false)
     }
 }
+
+#[test]
+fn only_a_run_of_slow_swaps_extends_a_validation() {
+    let (mut history, mut now) = (SwapHistory::default(), Duration::ZERO);
+    let mut measure_age = |latency_milliseconds| {
+        let sent_at = now;
+        now += Duration::from_millis(latency_milliseconds);
+        history.record_swap(sent_at, now);
+        (now - history.get_validation_time()).as_millis()
+    };
+    assert_eq!([100; SWAP_SAMPLE_COUNT].map(&mut measure_age), [100; SWAP_SAMPLE_COUNT]);
+    assert_eq!([3000; SWAP_SAMPLE_COUNT - 1].map(&mut measure_age), [3000; SWAP_SAMPLE_COUNT - 1]);
+    assert_eq!([3000, 13_000, 100, 3000].map(&mut measure_age), [1250, 11_250, 100, 3000]);
+}

@@ -31,6 +31,8 @@ const MAX_UPDATES_PER_RESPONSE: usize = 512;
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower relies on the claim for this long after each answer, and at first.
 const TRUST_DURATION: Duration = Duration::from_millis(1250);
+/// A recoverer that has not renewed its claim for this many heartbeat intervals may have lost the store.
+const RENEWAL_INTERVAL_COUNT: u32 = 2;
 /// The delay between two requests, in which further updates collect.
 const REQUEST_DELAY: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -61,7 +63,7 @@ struct UpdateRequest {
 #[derive(Default, Serialize, Deserialize)]
 struct UpdateResponse {
     updates: Vec<DiskUpdate>,
-    /// The recoverer still works on the takeover, and has not stalled.
+    /// The recoverer still works on the takeover, renews its claim, and has not stalled.
     is_claim_active: bool,
 }
 
@@ -200,7 +202,10 @@ impl Recoverer {
             _ = roles.wait_for(|role| *role != Role::Claimant) => {}
             _ = timeout(UPDATE_TIMEOUT, takeover.disks.wait_for_update(&disks)) => {}
         }
-        let (updates, is_claim_active) = (takeover.disks.list_updates(disks), takeover.is_active_claimant());
+        let is_renewed =
+            takeover.claim_renewed_at.lock().elapsed() < self.config.heartbeat_interval * RENEWAL_INTERVAL_COUNT;
+        let (updates, is_claim_active) =
+            (takeover.disks.list_updates(disks), is_renewed && takeover.is_active_claimant());
         Ok(encode_peer_message(RESPONSE_CONTEXT, &UpdateResponse { updates, is_claim_active }))
     }
 }

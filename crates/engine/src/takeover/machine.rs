@@ -195,6 +195,7 @@ impl Machine<'_> {
     async fn claim_log(&self, stored: StoredDescriptor) -> Result<State> {
         let is_deferred = self.defer_claim().await;
         self.takeover.set_role(Role::Claimant);
+        *self.takeover.claim_renewed_at.lock() = Instant::now();
         // The time as a follower or a candidate is no stall.
         self.takeover.work.record_queueing();
         if is_deferred {
@@ -290,6 +291,7 @@ impl Machine<'_> {
             } else {
                 self.swap_claim(stored, claim).await?.into_current()
             };
+            *self.takeover.claim_renewed_at.lock() = Instant::now();
         }
         Ok(())
     }

@@ -106,6 +106,8 @@ pub(crate) struct Takeover {
     furthest_phase: Mutex<Phase>,
     pub(super) work: Arc<WorkMeter>,
     pub(super) role: watch::Sender<Role>,
+    /// When this host last began a claim, or the store answered a renewal.
+    pub(super) claim_renewed_at: Mutex<Instant>,
     stall_cause: watch::Sender<Weak<EngineError>>,
     pub(super) disks: DiskUpdates,
     /// The disks whose records lack a key. Rule `ReportMissingKey`.
@@ -126,6 +128,7 @@ impl Takeover {
             furthest_phase: Mutex::new(Phase::Sealing),
             work: Arc::default(),
             role: watch::Sender::new(Role::Follower),
+            claim_renewed_at: Mutex::new(Instant::now()),
             stall_cause: watch::Sender::default(),
             disks: DiskUpdates::default(),
             key_failures: Mutex::default(),

@@ -148,6 +148,22 @@ async fn followers_of_a_slow_takeover_neither_repeat_it_nor_poll_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn follower_replaces_a_recoverer_that_answers_it_but_has_lost_the_store() {
+    let cluster = Cluster::default();
+    let disks = crash_with_disks(&cluster.start_host().await, "disk", 2).await;
+    let (recoverer, followers) = (cluster.start_host().await, [cluster.start_host().await]);
+    let uploads = recoverer.hold_requests(Method::Put, "packs/");
+    let (engine, name) = (recoverer.engine.clone(), parse_name(&disks[0].0));
+    drop(recoverer.process.run(async move { engine.wake_disk(&name, WakeMode::Force).await }));
+    uploads.wait_until_reached().await;
+    recoverer.cut_off_store();
+    // The recoverer's own stall would take 10 s.
+    timeout(Duration::from_secs(9), wake_on_all_hosts(&followers, &disks[1..]))
+        .await
+        .expect("the claim has not expired");
+}
+
+#[tokio::test(start_paused = true)]
 async fn logs_of_a_lost_zone_go_to_different_hosts_although_one_is_fastest() {
     const HOST_COUNT: usize = 8;
     let cluster = Cluster::default();

@@ -234,4 +234,5 @@ pub struct MovedHeadFields {
     etag: String,
     pub object: Vec<u8>,
     keys: Vec<(String, usize, Vec<u8>)>,
+    journal: Option<(u128, u64)>,
 }
