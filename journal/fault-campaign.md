@@ -577,7 +577,7 @@ runs were not tried. These rules rest on the model and on the engine's tests.
 
 ## Crashes of the daemon
 
-A tester who had not written the write journal extended `tests/campaign`. `kill` now destroys the journals too, and new faults kill only the
+An independent test of the write journal extended `tests/campaign`. `kill` now destroys the journals too, and new faults kill only the
 daemon. Each refusal in a host's log needs a documented cause. The older check for guests that did not reconnect could never fail, because
 the restart itself counted as the cause.
 

@@ -58,7 +58,7 @@ notice in the queue, with the holder's log in its key. Every host lists that pre
 - A test of compaction began to fail with one seed, in which 40 s passed without a compaction. The guess was a shifted random sequence,
   and it was, but it exposed a defect: a snapshot that was deleted just after the check of the pins made every pack immovable. With that
   fixed, the peak space of ten seeds fell from 2.8 to 4.3 times the disk to 2.4 to 2.7.
-- Two defects were found by a tester. The entry for a snapshot's expiry was dropped if the head still named a recovered log. And a timer for each
+- Two defects were found by an independent test. The entry for a snapshot's expiry was dropped if the head still named a recovered log. And a timer for each
   ETag restarted the retention of a disk whenever GC itself merged it.
 - Deleting a batch, which has no precondition, cleared the report that validations are too slow.
 

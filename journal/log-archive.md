@@ -3,7 +3,7 @@
 ## Problem
 
 A takeover without a tenant's key kept the whole log, including its streams on the log servers. Their proofs assume that data lives for half a
-minute: a live host replaces a group within seconds of a server's restart, and nobody does that for a dead one. A tester disabled a tenant,
+minute: a live host replaces a group within seconds of a server's restart, and nobody does that for a dead one. A test disabled a tenant,
 crashed its host, restarted each server in turn and replaced one drive. After `tenant enable`, the wake failed with `log_unavailable` for ever.
 The first mitigation, a repair as soon as the key returns, did not help, since a tenant can stay disabled for months.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Testers had shown each bug with a Python script on real processes. 340 scripts of fixed bugs remained, on 16 harnesses. A run took
+Each bug had been shown with a Python script on real processes. 340 scripts of fixed bugs remained, on 16 harnesses. A run took
 about 25 minutes, so CI ran none, and each redesign broke some of their set-ups unnoticed.
 
 | Option | Result |

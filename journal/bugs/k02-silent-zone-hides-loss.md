@@ -1,6 +1,6 @@
 # K2: a silent zone hid the flushes that another had lost
 
-An independent tester deleted the newest commit object of one log store, and made a second one unreachable for 12 s. The
+An independent test deleted the newest commit object of one log store, and made a second one unreachable for 12 s. The
 takeover read the first and the third, and the wake succeeded without an acknowledged flush. The documents had described
 this as a limit, and the simulator and the campaign were shaped to avoid it.
 

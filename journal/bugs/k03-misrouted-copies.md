@@ -1,6 +1,6 @@
 # K3: a misrouted address put every copy of a flush in one zone
 
-An independent tester sent the requests of all log stores to one zone, flushed ten times, and destroyed the host and that
+An independent test sent the requests of all log stores to one zone, flushed ten times, and destroyed the host and that
 zone. The wake succeeded without any of the flushes.
 
 **Cause.** The host counted addresses, not buckets. Each copy had a key of its own, so one bucket accepted all of them.

@@ -1,6 +1,6 @@
 # K102: release 0.3.0 recovered mirrored lane groups by its own rules
 
-An independent tester of the fix for [K2](k02-silent-zone-hides-loss.md) let a host of 0.3.0 take over a new one.
+An independent test of the fix for [K2](k02-silent-zone-hides-loss.md) let a host of 0.3.0 take over a new one.
 
 - The holder crashed with a commit that only one zone had, and that zone was lost during the takeover. Release 0.3.0 had
   taken the copy for proof that the lane's member had the slot, and stored that in the descriptor. No release could then

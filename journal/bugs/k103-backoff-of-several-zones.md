@@ -1,6 +1,6 @@
 # K103: log stores that failed together had no backoff
 
-An independent tester of the fix for [K2](k02-silent-zone-hides-loss.md) let two zones accept markers and drop commits. The
+An independent test of the fix for [K2](k02-silent-zone-hides-loss.md) let two zones accept markers and drop commits. The
 host opened a lane group and checkpointed every disk each 2.5 s, without end.
 
 **Cause.** A failure counted only if one store failed alone, so that a broken link would not keep the zones out. That

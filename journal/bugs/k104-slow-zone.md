@@ -1,6 +1,6 @@
 # K104: one slow or lost zone ends the fast flushes
 
-An independent tester of the fix for [K2](k02-silent-zone-hides-loss.md) measured flushes with a main bucket of 100 ms. They
+An independent test of the fix for [K2](k02-silent-zone-hides-loss.md) measured flushes with a main bucket of 100 ms. They
 took 102 ms with one zone down, and 203 ms with one zone at 300 ms. Release 0.3.0 took 7 and 8 ms.
 
 **The slow zone.** Each batch waited 100 ms before it went to the main bucket, and a store that answers within 2 s is never

@@ -1,6 +1,6 @@
 # K116: the wake of a new disk returned the purged disk of that name
 
-An independent tester of the fix for K58 found it. After `delete --purge --damaged` of an awake disk and a `create` of that name,
+An independent test of the fix for K58 found it. After `delete --purge --damaged` of an awake disk and a `create` of that name,
 a wake on the former holder returned the old attachment. The guest read purged data, and its flushes were lost.
 
 **Cause.** A host trusted an open disk by its name and its log's lease. The purge is the only operation that frees a name without

@@ -1,6 +1,6 @@
 # K119: the purge of a damaged head erased the data of a damaged fork
 
-An independent tester of the fix for K58 found it. With the heads of a disk and of its fork both damaged, the purge of the disk
+An independent test of the fix for K58 found it. With the heads of a disk and of its fork both damaged, the purge of the disk
 succeeded, and GC released its pin on its own parent. Once the fork's head was restored, its reads failed.
 
 **Cause.** The purge took an unreadable head for one without ancestors.

@@ -1,6 +1,6 @@
 # K130: the purge of a damaged head reactivated the source of an unfinished undelete
 
-A review of the fix for K58 gave the lead. A host crashed after creating the destination of an undelete, and the disk then moved
+A review of the fix for K58 pointed to it. A host crashed after creating the destination of an undelete, and the disk then moved
 to a third name. Once the damaged middle head was purged, a purge of the first name deleted the packs of the live disk.
 
 **Cause.** The head at the destination decides an undelete by its id. The purge gave it a new id, which reversed the decision.

@@ -1,6 +1,6 @@
 # K131: the purge of a damaged head missed disks that needed its data
 
-A review found the first case, and an independent tester of the fix for K119 the others.
+A review found the first case, and an independent test of the fix for K119 the others.
 
 | Missed disk | Test | Script in `fencing/` |
 |---|---|---|

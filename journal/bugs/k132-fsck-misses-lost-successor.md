@@ -1,6 +1,6 @@
 # K132: `fsck` missed the lost head of a successor without packs
 
-A review of the fix for K92 gave the lead. A fork had inherited all its data from a purged disk, and `fsck` was clean without its head.
+A review of the fix for K92 pointed to it. A fork had inherited all its data from a purged disk, and `fsck` was clean without its head.
 
 **Cause.** The inherited packs have the id of the tombstone, which has a head.
 

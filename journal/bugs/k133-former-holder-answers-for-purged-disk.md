@@ -1,6 +1,6 @@
 # K133: a former holder answered for a new disk from the purged one
 
-An independent tester of the fix for K116 found it. After `delete --purge --damaged` through a peer and a `create` of that name,
+An independent test of the fix for K116 found it. After `delete --purge --damaged` through a peer and a `create` of that name,
 the holder refused snapshots, resizes, restores and deletes with the state of the purged disk, and accepted limits for it.
 
 **Cause.** Only a wake compared the stored head with the open disk.

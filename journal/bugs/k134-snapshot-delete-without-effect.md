@@ -1,6 +1,6 @@
 # K134: `snapshot delete` succeeded without effect
 
-An independent tester of the fix for K58 found it, with a paged snapshot, a conflicting swap and one corrupted response.
+An independent test of the fix for K58 found it, with a paged snapshot, a conflicting swap and one corrupted response.
 
 **Cause.** After damage, the edit is repeated without pages. It had already resolved the snapshot's id, and took the absence of that
 id from the head for a finished deletion.

@@ -1,6 +1,6 @@
 # K142: one corrupted listing of packs kept a purged ancestor's data
 
-An independent tester found it by corrupting one key in one LIST response. No later pass deleted the packs.
+An independent test found it by corrupting one key in one LIST response. No later pass deleted the packs.
 
 **Cause.** `write_shortcuts` concluded from that listing that the ancestor had no packs, and a skipped ancestor is not listed again.
 

@@ -1,6 +1,6 @@
 # K143: an overtaken `undelete` said that a retained disk was gone
 
-An independent tester's history checker found it. Another host completed a slow `undelete` and deleted the disk again. The slow
+An independent history checker found it. Another host completed a slow `undelete` and deleted the disk again. The slow
 request failed with `not_found`.
 
 **Cause.** `move_head` treated a soft-deleted destination like a purged one.
@@ -12,7 +12,7 @@ request failed with `not_found`.
 
 ## A result that was moved or purged
 
-An independent tester of that fix found that the request still failed if its result was purged, or undeleted under a third name.
+An independent test of that fix found that the request still failed if its result was purged, or undeleted under a third name.
 
 **Cause.** `move_head` answered from the end of the chain of redirects.
 

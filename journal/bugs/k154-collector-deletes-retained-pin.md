@@ -1,6 +1,6 @@
 # K154: a delayed collector deleted the pin that the purge of a damaged head had kept
 
-An independent tester of the fix for K131 found it. A collector read a pin before the purge rewrote it, and the head that it named
+An independent test of the fix for K131 found it. A collector read a pin before the purge rewrote it, and the head that it named
 afterwards. It deleted the pin, and then the data of the fork, which was live under another name.
 
 **Cause.** `check_pin` took the replacement tombstone's id as proof that the pin's owner never had that key.

@@ -1,6 +1,6 @@
 # K155: GC erased a descendant of a disk whose damaged redirect was purged
 
-An independent tester of the fix for K131 found it. The redirect of an undeleted root disk and the head of its fork were damaged.
+An independent test of the fix for K131 found it. The redirect of an undeleted root disk and the head of its fork were damaged.
 The redirect was purged and the fork restored. Once both disks were purged, GC deleted the data of the fork's own fork.
 
 **Cause.** `has_ancestors` took the replacement tombstone at the parent's key for the parent's final tombstone, and released the pin.

@@ -1,6 +1,6 @@
 # K156: a damaged `purged-ID` head could not be purged
 
-An independent tester of the fix for K131 found it. `delete --purge --damaged` failed for the redirect that an earlier purge created.
+An independent test of the fix for K131 found it. `delete --purge --damaged` failed for the redirect that an earlier purge created.
 
 **Cause.** `retain_pin` always created its redirect as incarnation 0 of `purged-ID`, which was the damaged key.
 

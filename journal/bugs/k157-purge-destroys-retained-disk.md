@@ -1,6 +1,6 @@
 # K157: the purge of a damaged head destroys a retained disk with an unfinished undelete
 
-An independent tester of the fix for K130 gave the lead. An undelete crashed, and a new disk took its destination. The purge of
+An independent test of the fix for K130 pointed to it. An undelete crashed, and a new disk took its destination. The purge of
 that disk's damaged head also reduced the intact retained disk to a redirect.
 
 **Cause.** Only the head at the destination showed that the undelete had failed, until GC recorded that after its grace period.

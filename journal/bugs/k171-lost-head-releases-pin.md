@@ -1,6 +1,6 @@
 # K171: GC took a lost head for an abandoned fork
 
-A review of `check_pin` gave the lead. The head of a successor was deleted, and restored after the grace period. GC had deleted its
+A review of `check_pin` pointed to it. The head of a successor was deleted, and restored after the grace period. GC had deleted its
 inherited packs by then.
 
 **Cause.** An absent head, or one with another id, counted as proof that the pin's owner never had a head.

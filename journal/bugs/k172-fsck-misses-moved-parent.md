@@ -1,6 +1,6 @@
 # K172: `fsck` reported a dropped snapshot behind a purged redirect
 
-The fix of [K155](k155-purged-root-redirect-erases-descendant.md) gave the lead. After the purge of a parent's damaged redirect, `fsck`
+The fix of [K155](k155-purged-root-redirect-erases-descendant.md) pointed to it. After the purge of a parent's damaged redirect, `fsck`
 failed on an intact fork.
 
 **Cause.** It looked for the pinned snapshot in the replacement tombstone.

@@ -4,7 +4,7 @@ An independent test of the fix of [K300](k300-unterminated-token-refused.md) fou
 was replaced, and one of two hosts restarted. The running host accepted only the old token, and the restarted one only the new token.
 A forced wake then lost the healthy holder's unflushed write. Release 0.3.0 does not have the bug.
 
-**Cause.** In `crates/host/src/tokens.rs`, `reload_table` refused a last token that may be truncated ([K220](k220-truncated-token-file.md)),
+**Cause.** `reload_table` refused a last token that may be truncated ([K220](k220-truncated-token-file.md)),
 while `parse_initial_token_file` accepted it if no other has the scope `host`.
 
 **Fix.** A reload accepts a file of one token without a line ending, as a start does, unless the tokens in use suggest a truncation:

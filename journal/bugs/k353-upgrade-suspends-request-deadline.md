@@ -3,7 +3,7 @@
 Open. An independent test of upgrades found it. A store outage began while `wakedisk upgrade` moved disks. With a deadline of 2 s, their
 flushes waited for the whole outage of 22 s, and then succeeded. No data was lost.
 
-**Cause.** `move_export` in `crates/host/src/handover/sender.rs` stops reading the guest's socket, and then waits for `hand_over_disk` without a
+**Cause.** `move_export` stops reading the guest's socket, and then waits for `hand_over_disk` without a
 limit. The deadline starts only when a request has been read.
 
 **Lead.** The wait cannot simply time out: the head's swap may still land, so the old process may not resume writing. It would have to read the

@@ -1,6 +1,6 @@
 # K63: three faults in the changes of lane groups
 
-An independent tester of the log stores found all three.
+An independent test of the log stores found all three.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

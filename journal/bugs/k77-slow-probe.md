@@ -1,6 +1,6 @@
 # K77: a log store that ignores conditions was accepted at start
 
-An independent tester removed `If-Match` in a proxy. The host started, logged that the store was unavailable, and never
+An independent test removed `If-Match` in a proxy. The host started, logged that the store was unavailable, and never
 used it.
 
 **Cause.** The whole probe had one second, so that a silent store does not delay a start. A store that fails the check

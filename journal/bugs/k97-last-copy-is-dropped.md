@@ -1,6 +1,6 @@
 # K97: a takeover read the last copy of a record, and dropped it
 
-An independent tester deleted the marker of one log store, and the newest commit object of another. The first still had
+An independent test deleted the marker of one log store, and the newest commit object of another. The first still had
 the other copy of that flush, and all three stores answered. The wake succeeded without the flush.
 
 **Cause.** `seal_group` used only the records of the stores that count towards the quorum, because each object that a
