@@ -56,10 +56,32 @@ resumptions each where there is a history. The guest sleeps at once, so its chun
   reads its neighbours, and the history has three times the touched bytes. The sizes differ only in those bytes.
 - `FUSE_NOTIFY_STORE` could fill exactly one chunk. It was rejected unbuilt: it waits for page locks that other faults hold until the server answers them, so a killed
   daemon might never exit.
-- Runs of 8 KiB at uniformly random addresses touch about 7,000 chunks, and a history holds 4,096. The misses then make read-around fetch the whole disk, after
-  the history's small GETs, which is slower than no history. A history of pages would need another format. We have no trace of a real guest to say which pattern is typical.
+- Runs of 8 KiB at uniformly random addresses touch about 7,000 chunks, and a history held 4,096. The misses then made read-around fetch the whole disk, after
+  the history's small GETs, which was slower than no history. We have no trace of a real guest to say which pattern is typical.
+
+### A larger history
+
+A mappable disk now records four times `--history-size`. One run each of the second resumption, on 32 cores of which another job used about 8:
+
+| Runs | History | Seconds | GETs | Downloaded, MiB |
+|---|---|---|---|---|
+| 8 KiB | 4,096 chunks | 4.05 | 3,618 | 2,531 |
+| 8 KiB | 16,384 chunks | 2.93 | 3,237 | 979 |
+| 64 KiB | 16,384 chunks | 1.29 | 1,147 | 228 |
+
+Runs of 8 KiB still take as long as without a history (2.80 s), which fetches everything in large ranges. The history of 64 KiB runs fitted before, and that run was not
+repeated on an idle machine. The following limits are computed, not profiled:
+
+- The head, the history, the index pages and the first frames are four requests in a row: 0.44 s on average, and up to 0.8 s.
+- A host has 192 prefetch GETs in flight, of 110 ms each. So 3,237 take 1.9 s and 1,147 take 0.66 s, which with the above explains most of both times.
+- Without that limit, 979 MiB need 0.8 s of a 10 Gbit/s link. A frame has 64 KiB, so no prefetch of this layout reaches 1 s for runs of 8 KiB.
+- A contiguous copy of only the touched pages would take 16 GETs and about 0.7 s. It needs a history of pages, and uploads 64 MiB where the guest changed 16, against the
+  other target. It was not built.
 
 ## On real Firecracker
 
 Firecracker 1.17.0 in its jailer, under emulation, with 384 MiB. A guest that commits to SQLite and git moved to a second host with a full snapshot and back with a
 diff, and kept committing. The outdated pair was then refused. Two forks of its three disks resumed on different hosts.
+
+With the write journal, all seven scenarios passed again: `move`, `clone`, `crash` with both cache types, `restart`, `upgrade` and `resize`. On a machine with a load average of 60 to 100,
+`move` and `clone` took about 640 s, beyond the 570 s of their tests, and so ran without that timeout. In a first attempt, both `crash` scenarios also exceeded it, one before its guest's first commit; their repetitions took 230 and 300 s.
