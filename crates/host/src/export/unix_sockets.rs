@@ -24,6 +24,17 @@ use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, SocketOptio
 
 /// One disk is opened at a time for each this many descriptors of `RLIMIT_NOFILE`. Its store requests need several.
 const DESCRIPTORS_PER_OPEN: u64 = 128;
+/// The store's scheduler keeps all requests together below this many descriptors, however many disks are opened.
+const MAX_STORE_DESCRIPTOR_COUNT: u64 = 8192;
+/// Beyond those, a disk needs only its journal, its listener and its guest's descriptors.
+const DESCRIPTORS_PER_EXPORT: u64 = 8;
+
+/// After a crash, each further round of opens adds two round trips to the store to the pause of its guests.
+fn compute_max_concurrent_opens(descriptor_limit: u64) -> usize {
+    let export_count = descriptor_limit.saturating_sub(MAX_STORE_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_EXPORT;
+    let open_count = (descriptor_limit / DESCRIPTORS_PER_OPEN).max(export_count).max(1);
+    open_count.try_into().unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS)
+}
 
 #[derive(Clone)]
 pub struct UnixSockets {
@@ -113,7 +124,7 @@ impl Sockets for UnixSockets {
 
     fn get_max_concurrent_opens(&self) -> usize {
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
-        (limit / DESCRIPTORS_PER_OPEN).max(1).try_into().unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS)
+        compute_max_concurrent_opens(limit)
     }
 
     async fn list_journals(&self) -> anyhow::Result<Vec<AttachmentId>> {
@@ -315,4 +326,9 @@ async fn guests_do_not_use_the_threads_of_the_calling_runtime() {
     stream.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
     stream.read_exact(&mut magic).unwrap();
     assert_eq!(&magic, b"NBDMAGIC");
+}
+
+#[test]
+fn opens_a_full_host_at_once_unless_descriptors_are_short() {
+    assert_eq!([64, 1024, 8192, 16_384].map(compute_max_concurrent_opens), [1, 8, 64, 1024]);
 }
