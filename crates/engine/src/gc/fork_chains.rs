@@ -51,8 +51,9 @@ pub(super) fn start_chain_compaction(collector: &Arc<Collector>, disk: &Arc<Disk
 
 impl GcContext<'_> {
     async fn compact_chain(self, disk: &Disk, head: &Head) -> Result<()> {
+        let checker = GcContext { is_rate_limited: false, ..self };
         let (is_parent_purged, victims) =
-            futures::try_join!(self.is_only_fork_of_tombstone(head), self.select_chain_victims(head))?;
+            futures::try_join!(checker.is_only_fork_of_tombstone(head), checker.select_chain_victims(head))?;
         if !is_parent_purged || victims.is_empty() {
             return Ok(());
         }

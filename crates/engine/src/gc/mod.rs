@@ -253,6 +253,8 @@ fn compute_hash(value: impl Hash) -> u64 {
 struct GcContext<'a> {
     collector: &'a Arc<Collector>,
     priority: GcPriority,
+    /// Unset only for the reads of a check that a sleep may wait for. The wakes bound their rate.
+    is_rate_limited: bool,
     is_dry_run: bool,
     scope: Scope,
     /// Whether merges and compactions are reported instead of run.
@@ -272,6 +274,7 @@ impl<'a> GcContext<'a> {
             collector,
             priority,
             is_dry_run: false,
+            is_rate_limited: true,
             scope: Scope::Entry,
             is_maintenance_deferred: false,
             start_time,
@@ -310,7 +313,9 @@ impl<'a> GcContext<'a> {
     /// Charges reads, which the store limits apart from writes, or deletions, which `Deleter` paces.
     async fn charge_operations(self, count: usize) {
         self.job.inspect(|job| _ = job.operation_count.fetch_add(count, Relaxed));
-        self.collector.state.limiter.take_tokens(self.priority, count).await;
+        if self.is_rate_limited {
+            self.collector.state.limiter.take_tokens(self.priority, count).await;
+        }
     }
 
     /// Like [`Self::charge_operations`], for work that sends PUTs.

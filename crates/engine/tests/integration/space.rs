@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use wakedisk_block::BlockDevice;
-use wakedisk_test_support::NetworkProfile;
+use wakedisk_test_support::{Method, NetworkProfile};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, parse_name, sleep_seconds};
 
@@ -113,6 +113,23 @@ async fn frees_what_a_chain_of_forks_has_overwritten() {
         assert_eq!(cluster.count_objects("pins/"), 0, "an empty ancestor is not final");
         cluster.assert_content("fork-25", &image).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_of_a_chain_that_a_sleep_waits_for_does_not_queue_in_the_rate_limit() {
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| (config.gc.is_enabled, config.gc.rate) = (true, 0.01)).await;
+    host.create_filled_disk("fork-0", 4).await;
+    for depth in 1..=4 {
+        let parent = format!("fork-{}", depth - 1);
+        host.create_snapshot(&parent, "base").await;
+        host.create_fork(&format!("fork-{depth}"), &parent, "base").await;
+    }
+    let requests = host.record_requests();
+    host.wake_disk("fork-4").await.wait_for_chain_compaction().await;
+    let is_pin_listing = |(method, key): &&(Method, String)| *method == Method::List && key.starts_with("pins/");
+    // Two for the parent, and two for its parent.
+    assert_eq!(requests.lock().iter().filter(is_pin_listing).count(), 4, "the wait has ended before the check");
 }
 
 #[tokio::test(start_paused = true)]
