@@ -6,7 +6,7 @@ At a host's peak of 20,000 flushes/s, the p99 was 137 ms instead of 11 when its 
 the cache. The kernel kept that dirty until a threshold, and then wrote a gigabyte at once, in requests that each took 6 to 10 ms.
 
 **The host's flush does not wait for the cache's drive.** It reads and writes no file outside tmpfs, and inserts run on threads of their own, with a bounded
-queue ([cache.md](cache.md#a-hung-device)). With the servers' journals in tmpfs, and a `sync` of the dirty cache in mid-run, the slowest flush took 35 ms. Only the
+queue ([cache.md](cache.md#a-hung-device)). With the servers' journals in tmpfs and the cache on the drive, the slowest flush took 35 ms, in a run whose script also issued a `sync`. Only the
 servers' appends queued behind the writeback.
 
 A real host has no log server on that drive, but its guests' cached reads meet the same queue. With the kernel's default, each page is written
@@ -21,7 +21,7 @@ servers on one virtual disk. One run of 30 s each.
 |---|---|---|---|
 | The kernel's writeback | 2.7 / 51 / 198 | 5.8 | 9 GB |
 | One thread sends each segment of 256 KiB with `sync_file_range`, and waits for it | 6.2 / 28 / 72 | 4.9 | 2.3 GB, and growing |
-| **The same, and checkpoints are cached as they are stored** | **2.5 / 11.9 / 33** | 4.8 | Not recorded |
+| **The same, and checkpoints are cached as they are stored** | **2.5 / 11.9 / 33** | 4.8 | 45 MB, in a later run |
 | For comparison, the cache in tmpfs, for 18 s | 2.3 / 10.7 / 24 | 4.8 | |
 
 I expected the pacing to be enough. It removes the bursts, but this disk runs one request at a time and could not take 320 MB/s beside the servers, so every append

@@ -65,3 +65,6 @@ The cost is not measured either: at this skew a takeover's records are now sprea
 `scripts/takeover_phases.py` with `--disk-skew 1` shows it, if `--log-server-capacity 4G` is compared with `1280M`, which restores equal intervals.
 
 **Later, on an idle machine** (6b21d8e6, one run each): the bill at the peak was $1,546 instead of $1,660, and a skewed takeover took 1.93 s instead of 1.83.
+
+**With 0.5.0's code** it was $1,498 in one run, and $1,600 to $1,640 in nine with shorter warm-ups and smaller servers. One with `--memory-limit 2G` cost $1,308. So the default
+memory is the first bound that keeps the bill above $1,000, and the work of a takeover probably the next. Neither default was raised: that would only trade one cost for the other.

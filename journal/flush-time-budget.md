@@ -59,45 +59,90 @@ a time. N at that rate has 5,000 writes of data, 3,800 of inodes and 4,400 flush
 **Why the slowest were slow.** In one or two intervals of three at the peak, all three servers stalled for 40 to 170 ms. The host's cache was on the
 same disk, and the kernel wrote 1 GB of it back within the 8 s that were traced. Those writes took 6 to 10 ms each in the device, and the servers' writes queue behind them.
 With the cache in tmpfs, the slowest flush of four runs took 28 to 38 ms instead of 99 to 736 in ten. The two columns for the peak differ mostly in
-how many of their intervals had such a stall. A server needs a drive of its own.
+how many of their intervals had such a stall. [cache-writeback.md](cache-writeback.md) removes it.
 
 ## CPU time at the peak
 
-800 disks, 20,000 flushes/s of real blocks (495 MB/s), and 105 MB/s of bulk writes. Before the changes it took 323 µs per flush, with 10 system calls
-and 1.3 context switches (counted on another machine). These are the call stacks of a run that took 231, with 7.3 and 0.85:
+800 disks, 20,000 flushes/s of real blocks (495 MB/s), and 105 MB/s of bulk writes. Before the executor it took 323 µs per flush, with 10 system calls
+and 1.3 context switches (counted on another machine). Both columns are from call stacks. The second has the write journal, and its cache was in tmpfs.
 
-| Work | µs per flush | Limit | How the limit is counted |
-|---|---|---|---|
-| zstd for records | 35 | 33 | `record_sizes`, which encodes the same traces in a loop, with the search and the copies |
-| Copies, and the search for similar blocks | 23 | 5 | One copy of 30 KB into memory that is not cached |
-| zstd for checkpoints and bulk writes | 31 | 31 | As measured: its frames are large enough to warm the caches |
-| The guests' sockets, in the kernel | 24 | 24 | As measured: two receives and two replies |
-| The servers' sockets | 14 | 14 | As measured: 12,000 sends a second |
-| Sleeping, waking and locking | 21 | 0 | |
-| Page faults, and writes to the cache | 13 | 0 | |
-| Layers, queues, futures, the allocator, HTTP and checksums. No function has over 3 | 70 | 0 | |
-| **Sum** | **231** | **107** | |
+| Work, µs per flush | With the executor | With the write journal too | Limit | How the limit is counted |
+|---|---|---|---|---|
+| zstd for records | 35 | 37 | 33 | `record_sizes`, which encodes the same traces in a loop, with the search and the copies |
+| Copies, and the search for similar blocks | 23 | 28 | 5 | One copy of 30 KB into memory that is not cached |
+| zstd for checkpoints and bulk writes | 31 | 27 | 31 | As first measured: its frames are large enough to warm the caches |
+| The guests' sockets, in the kernel | 24 | 25 | 24 | As first measured: two receives and two replies |
+| The servers' sockets | 14 | 11 | 14 | As first measured: 12,000 sends a second |
+| Sleeping, waking and locking | 21 | 22 | 0 | |
+| Page faults, purges, and writes to the cache | 13 | 15 | 0 | |
+| The write journal: a copy, a checksum and its pages | | 11 | 0 | |
+| The allocator | In the next row | 16 | 0 | |
+| Layers, queues, futures, HTTP and checksums. No function has over 3 | 70 | 62 | 0 | |
+| **Sum** | **231** | **254** | **107** | |
 
-## Results
+[Caching checkpoints compressed](cache-writeback.md) came later. The kernel's work for the cache was then 4.3 instead of 10.4, and its paced writeback takes 2.9.
+Tracking each request for its stall reason takes 0.5.
 
-The figures above precede the write journal. With it, 6b21d8e6 gave [these](../docs/benchmarks.md#log-servers):
+## Changes that gained nothing
 
-| | Target | Earlier figure, from another day | 6b21d8e6 |
-|---|---|---|---|
-| Serial p50; against Ceph | 1.75 N; 4 times | 2.5 N; 3.5 | **1.91 N**; 4.4 |
-| 3,000/s, p50; p99 | 1.4 N; 2 N | 1.8; 2.1 | **1.67**; 1.94 |
-| 5,000/s | 1.4 N; 2 N | 1.9; 2.1 | **1.91; 2.39** |
-| Peak, ms; cores | 2 / 10; 3 | 2.2 / 11 to 15; 5.1 to 5.8 | **2.0 to 2.7 / 10 to 12; 4.3 to 5.3**, with the cache in tmpfs |
+Separate runs differ by more than these could gain, so one process switched between them every second. Each figure is the median of six or seven
+such seconds: p50 / p99 in ms, and the host's cores.
 
-The bold ones are misses. A fifth run of the peak, which was being profiled, took 5.0 / 37 on 6.5 cores, and one without polling 2.1 / 10.3 on 4.4, so polling gains nothing there.
-At 5,000/s the earlier builds of this entry had 1.65 N and 1.75 N. That loss is not explained: the write journal by itself changed nothing at that rate, and
-those runs were shorter, had smaller servers and had no idle Ceph beside them.
+| Each by itself | 5,000/s | Peak |
+|---|---|---|
+| **As released** | 1.40 / 3.5; 1.28 | 4.4 / 16; 5.2 |
+| Busy threads look for events every 50 µs instead of 200 | 1.41 / 3.4; 1.30 | 5.4 / 17; 5.7 |
+| After every task | 1.43 / 3.2; 1.30 | 5.1 / 17; 5.5 |
+| Every 50 µs, and another thread is woken at a backlog of 75 µs instead of 150 | 1.37 / 3.2; 1.47 | 4.3 / 13; 5.6 |
+| Each thread reuses one buffer for NBD input, and one for a record's payload | 1.39 / 3.3; 1.28 | 4.3 / 16; 5.3 |
+| Write journals never release spare pages | 1.39 / 3.7; 1.29 | |
+
+I expected the first two to save 0.1 ms for each of a flush's three events, and the buffers 3% of the CPU time. The third saves 2% of the p50 for 15% more CPU time.
+At the peak, the p50 of single seconds ranged from 2.3 to 10 ms, so that column excludes only a large gain.
+
+Transparent huge pages took 218 µs per flush in one run of the peak, where other runs take 237 to 244. The run without them on that machine lost CPU time to other
+tenants, so that gain is not shown. They are the next thing to try, if they can be limited to a busy host: they cost [an idle one](data-path.md#idle-memory) 2 MiB for each thread.
+
+## Results of 0.5.0
+
+[The figures](../docs/benchmarks.md#log-servers) are of 4c98d550 with those switches off, and the cache on the servers' disk. Misses are bold.
+
+| | Target | 6b21d8e6 | 4c98d550 | Limit |
+|---|---|---|---|---|
+| Serial p50; against Ceph | 1.75 N; 4 times | **1.91 N**; 4.4 | 1.75 N; 5.0 | 1.35 N |
+| 3,000/s, p50; p99 | 1.4 N; 2 N | **1.67**; 1.94 | **1.63**; 1.91 | Not computed separately from the next row |
+| 5,000/s | 1.4 N; 2 N | **1.91; 2.39** | **1.91; 2.41** | About 1.5 N at p50 on one disk, with a round trip of 545 µs |
+| Programs, the sum; the worst | 1.5 N; 2 N | 1.18; 1.39 | 1.19; 1.25 | |
+| Peak, ms; cores | 2 / 10; 3 | **2.0 to 2.7 / 137**; with the cache in tmpfs, **10 to 12; 4.3 to 5.3** | **2.6 / 11; 4.9**, and once **4.7 / 29; 5.4** | 2.1 cores |
+| A server is killed: the p99's factor; the slowest flush | 1.5; 50 ms | 1.0; 43 | 0.8; 44 | |
+| It is stopped | 1.5; 50 ms | 1.1; 31 | **2.1; 224** | |
+| [The bill](checkpoint-bill.md) | $400 | **1,546** | **1,498** | About 1,000 |
+| Log stores at 5,000/s, ms | 17 / 27 | 16 / **28** | 15.7 / **31** (27 to 33) | About 19 at p99 |
+| `dpkg`'s wait on the main bucket, s | 10 | 9.7 | 8.7 (8.6 to 9.7) | |
+
+Nothing on the path of a serial flush became faster between the two builds, so 1.75 and 1.91 N are that row's spread.
+
+**The machine was not quiet.** Other tenants took 45 CPU-seconds during the comparison and 16 during the three runs of the peak, and one round of Ceph had a p99 of 1,650 ms.
+The run with a stopped server had a p50 of 6.2 ms before its fault, and the servers used half their usual CPU time, as they do when each commit waits longer for
+the disk. So it probably measured a slow disk and not the fault, but it was not repeated. The peak of 4.7 / 29 is the whole run that switched between variants.
+Only 4 CPU-seconds were stolen from it, and its cause was not isolated: the disk, which the hypervisor shares, is the suspect there too.
+
+**The loss at 5,000/s.** Earlier builds had 1.65 N at p50 and 1.75 N at p99. The p50 is within one build's spread: its three rounds took 1.67, 1.91 and 2.03 N, and 36 s
+with servers of 2 GiB and no Ceph took 1.79. Servers of 1 GiB, which the earlier runs had, gave 1.43 ms against 1.49 in one pair. **The p99's loss is real, and its
+cause was not found:** it is 3.2 to 3.7 ms in every variant above, and was 2.3 to 2.7. It is not the release of the journals' pages, the servers' size, the run's length or Ceph. The
+earlier build has yet to run beside this one on the same machine, which would show whether the cause is in the code at all.
+
+**Log stores** ran three at a time, beside the start of Ceph. Their budget allows a batch every 4.3 ms, and each waits for the slowest of three stores, an estimated 13 ms at p99. In
+0.6% of the batches one store takes 10 to 50 ms more, and the later flushes of their disks wait too, so the p99 lies on the edge of that tail. The target is from
+[two copies](zonal-log.md#the-default-budget-with-three-copies).
 
 ## What stands in the way
 
-- **1.75 N for a serial flush** was reached in four of six runs before the write journal (1.6 to 1.9 N). That adds about 40 µs, or 0.15 N, to the write.
-- **Three cores at the peak** are 150 µs per flush. Compression and sockets alone take 127, so all the rest would have to fit in 23. Faster zstd settings do
+- **A serial flush** is 0.1 ms above its limit: a server's two wakeups after I/O. Only [polling `io_uring`](guest-executor.md#writing-with-io_uring) removed some of that, at the p99's expense.
+- **Three cores at the peak** are 150 µs per flush. Compression, copies and sockets alone take 128, so all the rest would have to fit in 22. Faster zstd settings do
   not help: with a smaller hash table and longer steps, real records grew by half or more, and zstd's share of the samples was 10.2% against 10.9%.
   What is left is a record format that needs no second compression for its checkpoint, and a protocol without sockets, such as vhost-user.
-- **1.4 N at 5,000 flushes/s** needs a round trip of about 450 µs instead of 665, where one idle commit takes 300. Nothing that was tried gives that on one disk:
+- **2 / 10 ms at the peak** is mostly not the disk: with the servers in tmpfs, two runs still took 1.9 / 11 and 2.2 / 14. The time is in the queues of the
+  host's threads and the load generator's, and the busiest disk's one task has 2,750 flushes a second, each of which waits for that disk's earlier records.
+- **1.4 N at 3,000 or 5,000 flushes/s** needs a round trip of about 450 µs instead of 665, where one idle commit takes 300. Nothing that was tried gives that on one disk:
   with only two of them writing eagerly, or with their wakeups removed, it was still 545 to 670.
