@@ -14,7 +14,7 @@ staging_directory=$output_directory/$name
 rm -rf "$staging_directory"
 mkdir -p "$staging_directory/completions"
 strip --strip-debug -o "$staging_directory/wakedisk" "$binary"
-cp -r README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples guest-driver packaging "$staging_directory"
+cp -r README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples guest-driver journal packaging tests "$staging_directory"
 "$binary" completions bash >"$staging_directory/completions/wakedisk.bash"
 "$binary" completions zsh >"$staging_directory/completions/_wakedisk"
 "$binary" completions fish >"$staging_directory/completions/wakedisk.fish"

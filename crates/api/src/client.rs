@@ -455,7 +455,8 @@ impl Client {
         match error.into() {
             TransportError::Timeout => self.describe_timeout(self.timeout),
             TransportError::NotSent(cause) | TransportError::Connection(cause) => {
-                ApiError::new(ErrorKind::HostUnreachable, format!("cannot reach the host at {}: {cause}", self.api_url))
+                let (api_url, hint) = (&self.api_url, get_tls_hint(&cause));
+                ApiError::new(ErrorKind::HostUnreachable, format!("cannot reach the host at {api_url}: {cause}{hint}"))
             }
         }
     }
@@ -463,6 +464,17 @@ impl Client {
     fn describe_timeout(&self, timeout: Duration) -> ApiError {
         let (api_url, timeout) = (&self.api_url, humantime::format_duration(timeout));
         ApiError::new(ErrorKind::HostUnreachable, format!("the host at {api_url} did not answer within {timeout}"))
+    }
+}
+
+/// `cause` is the text of hyper or rustls.
+fn get_tls_hint(cause: &str) -> &'static str {
+    match cause {
+        "invalid HTTP version parsed" => "; if the host has TLS, its URL must start with https://",
+        _ if cause.starts_with("invalid peer certificate") => {
+            "; tls-ca, or backup-tls-ca on a backup target, names the trusted authorities"
+        }
+        _ => "",
     }
 }
 

@@ -18,6 +18,12 @@ pub(crate) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
     descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
 }
 
+/// Returns `descriptor` without its lanes and groups, for the replay of its archive. The result must not be stored.
+pub(crate) fn copy_without_sources(descriptor: &LogDescriptor) -> LogDescriptor {
+    let (floors, lane_groups, server_groups) = Default::default();
+    LogDescriptor { floors, lane_groups, server_groups, ..descriptor.clone() }
+}
+
 /// What a host advertises in each version of its descriptor.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HostStatus {

@@ -16,6 +16,7 @@ use super::repack::{LoggedRecord, Repacker, SlotSpans};
 use super::{Goal, Recoverer};
 use crate::bucket::SlotId;
 use crate::error::{EngineError, Result};
+use crate::protocol::descriptor::copy_without_sources;
 
 /// A slot of the archive is the result of reading about this many bytes, or the pool size divided by `POOL_DIVISOR`.
 const MAX_READ_SIZE: u64 = 8 << 20;
@@ -34,9 +35,8 @@ impl ReplayScope {
     /// Returns the scope of the archived disks of `outcome`, with a copy of `descriptor` that has no other source of records.
     pub fn select_archive(descriptor: &LogDescriptor, outcome: &RecoveryOutcome) -> (Self, LogDescriptor) {
         let excluded_disks = outcome.iter_unarchived_disks().cloned().collect();
-        let (floors, lane_groups, server_groups) = Default::default();
         let scope = Self { excluded_disks, archive_slots: outcome.archive.slots.clone() };
-        (scope, LogDescriptor { floors, lane_groups, server_groups, ..descriptor.clone() })
+        (scope, copy_without_sources(descriptor))
     }
 
     /// Returns the scope of the disks that are not archived.

@@ -18,7 +18,7 @@ use crate::server::Session;
 
 /// Includes the wait for the requests of all other files, as in a stop.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// A connection can reach a service that is just ending because it was idle.
+/// A connection can reach a service that is just ending because it was idle. That can reset it during `connect` too.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub struct MountClient {
@@ -72,9 +72,13 @@ impl MountClient {
             let mut service_command = self.service_command.lock().await;
             let mut result = Err(ErrorKind::ConnectionReset.into());
             for _ in 0..MAX_ATTEMPT_COUNT {
-                let mut stream = self.connect(service_command.as_mut()).await?;
-                let reply = async { send_message(&mut stream, &request).await.and(receive_message(&mut stream).await) };
-                result = reply.await.map(|reply: Reply<T>| (reply, stream));
+                let attempt = async {
+                    let mut stream = self.connect(service_command.as_mut()).await?;
+                    send_message(&mut stream, &request).await?;
+                    let reply: Reply<T> = receive_message(&mut stream).await?;
+                    io::Result::Ok((reply, stream))
+                };
+                result = attempt.await;
                 if result.is_ok() {
                     break;
                 }
@@ -113,5 +117,27 @@ impl MountClient {
         let mut child = result?;
         tokio::spawn(async move { child.wait().await });
         Ok(())
+    }
+}
+
+#[tokio::test]
+async fn repeats_a_connect_that_an_ending_service_resets() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("socket");
+    let ending_listener = tokio::net::UnixListener::bind(&path).unwrap();
+    let client = MountClient::new(path.clone(), None, REQUEST_TIMEOUT);
+    let replace_service = async {
+        drop(ending_listener);
+        std::fs::remove_file(&path).unwrap();
+        let listener = tokio::net::UnixListener::bind(&path).unwrap();
+        crate::MountService::new(directory.path().to_owned()).serve_clients(&listener).await;
+    };
+    tokio::select! {
+        biased;
+        result = client.check_mount("file") => {
+            let error = format!("{:#}", result.unwrap_err());
+            assert!(error.contains("has been unmounted"), "error={error}");
+        }
+        () = replace_service => panic!("the service has ended"),
     }
 }

@@ -4,6 +4,7 @@
 //! export is resumed from the journal as after any crash.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wakedisk_api::{IoTotals, Limits, Protocol};
@@ -16,6 +17,10 @@ use crate::export::exports::{ExportSource, Exports};
 use crate::export::resumption::open_journal;
 use crate::export::{Export, Phase};
 use crate::sockets::{DetachedSocket, SocketOptions};
+
+/// The predecessor keeps a journal locked until it has finished allocating that journal's pages.
+const JOURNAL_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const JOURNAL_LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// It crosses releases, so a new field needs `#[serde(default)]`.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +62,13 @@ pub async fn hand_over_export(
 /// Locks the journal of `head`. Returns `None` if it has none from which any process could resume the disk.
 async fn open_moved_journal(exports: &Exports, head: &MovedHead) -> HostResult<Option<WriteJournal>> {
     let Some(attachment_id) = head.get_journal_id() else { return Ok(None) };
-    let journal = open_journal(exports, attachment_id).await?.ok();
+    let deadline = tokio::time::Instant::now() + JOURNAL_LOCK_TIMEOUT;
+    let journal = loop {
+        match open_journal(exports, attachment_id).await {
+            Err(_) if tokio::time::Instant::now() < deadline => tokio::time::sleep(JOURNAL_LOCK_RETRY_DELAY).await,
+            result => break result?.ok(),
+        }
+    };
     journal.iter().try_for_each(|journal| head.check_journal(journal))?;
     Ok(journal)
 }

@@ -138,9 +138,10 @@ fn is_tuning_option(arg: &Arg) -> bool {
     arg.get_help_heading() == Some(TUNING_HEADING)
 }
 
-fn is_list_setting(key: &str) -> bool {
+/// Also accepts an unknown `key`, which [`HostArgs::merge_values`] reports.
+fn accepts_list(key: &str) -> bool {
     let (settings, name) = (Settings::augment_args(Command::new("host")), key.replace('_', "-"));
-    settings.get_arguments().any(|arg| arg.get_long() == Some(&name) && arg.get_value_delimiter().is_some())
+    settings.get_arguments().all(|arg| arg.get_long() != Some(&name) || arg.get_value_delimiter().is_some())
 }
 
 /// Returns the file's values as text, by flag name.
@@ -151,7 +152,7 @@ fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, String>> {
         let text = match value {
             toml::Value::String(text) => text,
             toml::Value::Integer(_) | toml::Value::Float(_) | toml::Value::Boolean(_) => value.to_string(),
-            toml::Value::Array(items) if is_list_setting(&key) && items.iter().all(toml::Value::is_str) => {
+            toml::Value::Array(items) if accepts_list(&key) && items.iter().all(toml::Value::is_str) => {
                 Vec::from_iter(items.iter().filter_map(toml::Value::as_str)).join(",")
             }
             _ => bail!("{key:?} is a TOML {}: expected a string, number or boolean at the top level", value.type_str()),
@@ -244,6 +245,7 @@ mod tests {
     #[test]
     fn errors_name_the_setting() {
         for (line, expected) in [
+            ("log-servers = ['tcp://a:1']", "unknown setting \"log-servers\""),
             ("cache-sise = '1G'", "unknown setting \"cache-sise\""),
             ("cache-size = 'large'", "--cache-size"),
             ("cache-size = 10G", "line 5"),

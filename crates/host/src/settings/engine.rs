@@ -43,7 +43,7 @@ pub struct EngineSettings {
     #[arg(long, env = "WAKEDISK_READ_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=16))]
     #[arg(default_value_t = EngineConfig::default().read_hedge_count)]
     read_hedge_count: usize,
-    /// Identical requests sent for one small write that a fork, wake or snapshot waits for
+    /// Identical requests sent for one small write that a fork, wake, sleep or snapshot waits for
     #[arg(long, env = "WAKEDISK_WRITE_HEDGE_COUNT", value_name = "COUNT", value_parser = parse_count_in(1..=8))]
     #[arg(default_value_t = EngineConfig::default().write_hedge_count)]
     write_hedge_count: usize,

@@ -26,10 +26,10 @@ pub struct CreateArgs {
     /// Give the disk this label. May be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<(String, String)>,
-    /// Encrypt the disk with this tenant's key [default: that of the --from disk, or none]
+    /// Encrypt the disk with this tenant's key [default: that of the --from disk unless it is shared, or none]
     #[arg(long)]
     tenant: Option<String>,
-    /// Also wake the fork, in the same request
+    /// With --from: also wake the fork, in the same request
     #[arg(long, requires = "from", conflicts_with = "size")]
     wake: bool,
     #[command(flatten)]

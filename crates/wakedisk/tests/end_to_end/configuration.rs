@@ -88,7 +88,9 @@ async fn hosts_serve_and_forward_over_tls() {
 
     let error = create_client(&write_certificate("other")[0]).check_health().await.unwrap_err();
     assert!(error.kind == ErrorKind::HostUnreachable && error.message.contains("certificate"), "{error}");
-    Client::new(&url.replace("https:", "http:"), token).unwrap().check_health().await.unwrap_err();
+    assert!(error.message.contains("tls-ca"), "{error}");
+    let error = Client::new(&url.replace("https:", "http:"), token).unwrap().check_health().await.unwrap_err();
+    assert!(error.message.contains("must start with https://"), "{error}");
 }
 
 #[tokio::test]

@@ -424,6 +424,16 @@ async fn guests_that_wait_for_their_key_block_neither_a_purge_nor_a_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drain_removes_the_journal_of_a_disk_that_was_purged_after_a_refused_drain() {
+    let fixture = start_fixture(create_config(2)).await;
+    restart_without_key(&fixture, &["purged"]).await;
+    assert_fails_with(&mut build_command(&fixture, 0, "drain"), "--discard-unflushed");
+    run_client(&fixture, 1, "delete purged --purge");
+    run_client(&fixture, 0, "drain");
+    assert_eq!(fixture.get_host(0).list_journals().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restart_serves_plaintext_guests_and_the_api_before_any_read_of_a_silent_key_store_has_failed() {
     let fixture = start_fixture(create_config(1)).await;
     let (host, control) = (fixture.get_host(0), fixture.get_store_control());

@@ -167,7 +167,9 @@ impl MixedCluster {
 
     async fn assert_bucket_is_intact(&self, host_index: usize) {
         assert_eq!(self.collect_garbage(host_index).await.errors, [""; 0]);
-        let request = FsckRequest { verify_data: true, all_names: true, ..FsckRequest::default() };
+        // 0.4.0 always lists all names, and refuses the field.
+        let all_names = self.get_client(host_index).get_host().await.unwrap().version == env!("CARGO_PKG_VERSION");
+        let request = FsckRequest { verify_data: true, all_names, ..FsckRequest::default() };
         assert_eq!(self.get_client(host_index).check_disks(&request, drop).await.unwrap().problems, [""; 0]);
     }
 }

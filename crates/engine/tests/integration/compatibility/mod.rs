@@ -13,7 +13,7 @@ use std::time::Duration;
 use az::WrappingAs;
 use sha2::{Digest, Sha256};
 use wakedisk_block::{BlockDevice, MAX_PAYLOAD_SIZE};
-use wakedisk_engine::WakeMode;
+use wakedisk_engine::{ForkSpecification, WakeMode};
 use wakedisk_format::{
     AccessHistory, BucketFormat, CheckpointTable, CommitHeader, CordonState, DiskState, GcBatch, GcClock, GroupMarker,
     Head, InterimCheckpoint, KEY_STORE_BINDING_KEY, KeyStoreBinding, LOG_STORE_COUNT, LogDescriptor, LogState, Marker,
@@ -94,7 +94,10 @@ async fn assert_digest(host: &Host, line: &str) {
     let (expected_digest, source) = line.split_once("  ").unwrap();
     let name = source.replace('@', ".");
     if let Some((disk_name, snapshot_name)) = source.split_once('@') {
-        host.create_fork(&name, disk_name, snapshot_name).await;
+        let (parent, snapshot) = (parse_name(disk_name), parse_name(snapshot_name));
+        let fork = ForkSpecification::new(&parse_name(&name), &parent, Some(&snapshot));
+        let tenant = (disk_name == "shared-base").then(|| parse_name("images"));
+        host.engine.fork_disk(ForkSpecification { tenant, ..fork }).await.unwrap();
     }
     let disk = host.engine.wake_disk(&parse_name(&name), WakeMode::Force).await.unwrap();
     let mut hasher = Sha256::new();

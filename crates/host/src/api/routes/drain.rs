@@ -75,6 +75,11 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
         if !is_complete {
             slept_names.extend(drain_earlier_processes(&daemon, query, &undos).await?);
         }
+        // No head assigns a disk to this host now, so a journal that still waits is that of a purged or moved disk.
+        let pending_ids = daemon.exports.pending_resumptions.lock().clone();
+        for attachment_id in pending_ids.into_iter().take_while(|_| check_draining(&undos).is_ok()) {
+            cancel_resumption(&daemon.exports, attachment_id).await;
+        }
         let slept_disks = slept_names.iter().map(DiskName::to_string).collect();
         HostResult::Ok(Json(DrainReport { host: daemon.name.clone(), slept_disks }))
     };

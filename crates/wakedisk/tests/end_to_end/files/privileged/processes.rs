@@ -159,19 +159,22 @@ async fn requests_fail_if_the_disk_was_woken_elsewhere_after_a_crash_during_a_st
 }
 
 #[tokio::test]
-async fn requests_fail_if_the_disk_was_in_transit_to_a_successor_that_died() {
+async fn file_continues_if_the_disk_was_in_transit_to_a_successor_that_died() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
     let awake_file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await;
-    let file = awake_file.open();
+    let file = awake_file.write_unflushed();
     let stall = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
     fixture.get_store_control().add_fault(&stall).await.unwrap();
     let successor = host.spawn_successor(&[]).unwrap();
     wait_until("the stalled swap", async || host.get_process().read_log_tail().contains("key=\"heads/disk/")).await;
     successor.kill();
     fixture.get_store_control().clear_faults().await.unwrap();
-    awake_file.wait_until_removed().await;
-    assert_requests_fail(&file);
+    let reader = tokio::task::spawn_blocking(move || {
+        let mut data = [0; DATA.len()];
+        file.read_exact_at(&mut data, 0).and_then(|()| file.sync_data()).map(|()| data)
+    });
+    assert_eq!(await_with_timeout("the read", reader).await.unwrap().unwrap(), DATA);
 }
 
 #[tokio::test]
