@@ -27,8 +27,7 @@ pub struct AccountQuota {
     account: Account,
     limit: QuotaAmount,
     iops: Option<NonZeroU64>,
-    /// What each head of the account uses.
-    amounts: Mutex<BTreeMap<DiskKey, QuotaAmount>>,
+    heads: Mutex<BTreeMap<DiskKey, Head>>,
 }
 
 impl AccountQuota {
@@ -46,7 +45,7 @@ impl AccountQuota {
             + random.choose(&[layout.get_initial_size(), layout.get_grown_size(), 1 << 40]);
         let (limit, iops) = (QuotaAmount { disk_count, size }, NonZeroU64::new(random.choose(&[0, 0, 400])));
         tracing::info!(%account, ?limit, iops, "the seed has a quota");
-        Some(Self { account, limit, iops, amounts: Mutex::default() })
+        Some(Self { account, limit, iops, heads: Mutex::default() })
     }
 
     pub fn get_limits(&self) -> BTreeMap<Account, Quota> {
@@ -55,17 +54,28 @@ impl AccountQuota {
         [(self.account.clone(), quota)].into()
     }
 
-    fn get_usage(&self) -> QuotaAmount {
-        self.amounts.lock().values().copied().sum()
+    /// Returns the usage, and the number of undeletes' reservations that are not linked. Such a reservation is no disk,
+    /// and becomes one only through a request that has a permit. A count includes it only if it has an index entry.
+    fn count_usage(&self) -> (QuotaAmount, u64) {
+        let (heads, mut usage, mut unlinked_count) = (self.heads.lock(), QuotaAmount::ZERO, 0);
+        for (key, head) in heads.iter().filter(|(key, head)| self.account.contains(&key.name, head.get_tenant_name())) {
+            let is_linked = |source| heads.get(source).is_some_and(|source| source.destination.as_ref() == Some(key));
+            match (head.state, &head.reservation) {
+                (DiskState::Creating, Some(Reservation::Fork)) => {}
+                (DiskState::Creating, Some(Reservation::Undelete { source })) if !is_linked(source) => {
+                    unlinked_count += 1
+                }
+                (DiskState::Creating | DiskState::Live, _) => usage += QuotaAmount::from_disk(head.size),
+                _ => {}
+            }
+        }
+        (usage, unlinked_count)
     }
 
     /// Checks the usage after `head` was stored at `key`.
-    pub fn check_head(&self, key: DiskKey, head: &Head) -> anyhow::Result<()> {
-        let is_import_or_undelete = head.state == DiskState::Creating && head.reservation != Some(Reservation::Fork);
-        let is_counted = (head.state == DiskState::Live || is_import_or_undelete)
-            && self.account.contains(&key.name, head.get_tenant_name());
-        self.amounts.lock().insert(key, if is_counted { QuotaAmount::from_disk(head.size) } else { QuotaAmount::ZERO });
-        let usage = self.get_usage();
+    pub fn check_head(&self, key: DiskKey, head: Head) -> anyhow::Result<()> {
+        self.heads.lock().insert(key, head);
+        let (usage, _) = self.count_usage();
         ensure!(usage.is_within(self.limit), "the usage {usage:?} of {} exceeds {:?}", self.account, self.limit);
         Ok(())
     }
@@ -75,7 +85,8 @@ impl AccountQuota {
 pub async fn check_free_quota(world: &Arc<World>) {
     let Some(quota) = &world.quota else { return };
     let limit = QuotaAmount { size: u64::MAX, ..quota.limit };
-    let (account, free_count) = (quota.account.clone(), (limit - quota.get_usage()).disk_count);
+    let (account, (usage, unlinked_count)) = (quota.account.clone(), quota.count_usage());
+    let free_count = (limit - usage).disk_count;
     let fill_quota = async move |engine: Arc<Engine>| {
         engine.quotas.set_limits([(account.clone(), limit)].into());
         let tenant = if let Account::Tenant(name) = &account { Some(name) } else { None };
@@ -86,6 +97,9 @@ pub async fn check_free_quota(world: &Arc<World>) {
         for index in 0..free_count {
             while let Err(error) = begin_import(index).await {
                 ensure!(matches!(error, EngineError::QuotaExceeded(_)), error);
+                if index + unlinked_count >= free_count {
+                    return Ok(());
+                }
                 sleep(Duration::from_secs(10)).await;
             }
         }
