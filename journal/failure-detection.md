@@ -68,3 +68,6 @@ waits one check for each nearer one. In `bench zone-loss`, a survivor's LISTs in
 So the target of 10 s at 300 hosts is missed, and the two rows are of different builds, so they do not show that a survivor's rate is constant. At 120 hosts the one `dev-store` already ran
 out of its 20,000 descriptors: a takeover opens hundreds of connections at once, and each hedge that loses closes one. That is the likely cause at 300, but was not
 confirmed. The next step is to count a takeover's connections, or to shard the store.
+
+With one later build, 30, 60 and 120 hosts had their last first read after 6.1, 6.1 and 6.2 s. A survivor sent 48.8, 47.7 and 46.8 GETs and 7.5, 7.5 and 7.4 LISTs a second, so its rate is constant, and no live host was taken over.
+300 hosts met the target [on separate machines](time-budget.md#the-smaller-questions), and were not tried on one again.

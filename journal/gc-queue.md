@@ -100,3 +100,13 @@ not run. Starts stayed between 303 and 327 ms at p50, and the live objects betwe
 
 With two million disks and 800 awake ones, an idle host sent one PUT and one LIST a minute for GC from ten minutes after the wakes on: $0.45 a month, before its first audit.
 A first measurement said $139, because it included the queue entries of the 1,000 imports that had filled the store. A host without any peer also lists the logs every 4 s, for $3.20.
+
+A bounded cache of dead pages is still waste, so a purge notice now removes the disk's decoded pages. A third hour, with the default page cache and 86,400 lifetimes, on a machine with a load of 40 to 170:
+
+| Minute | 5 | 15 | 25 | 35 | 45 | 55 | 60 |
+|---|---|---|---|---|---|---|---|
+| The larger host's memory, MiB | 249 | 249 | 264 | 255 | 258 | 263 | 262 |
+| Start, p50 / p99 in ms | 313 / 493 | 305 / 480 | 304 / 498 | 301 / 474 | 299 / 475 | 300 / 481 | 294 / 478 |
+| Live objects | 4,466 | 4,442 | 4,316 | 4,153 | 4,563 | 5,180 | 4,680 |
+
+That build did not yet have the [further copies](starts.md#the-sleeps-copies-and-a-fourth-for-the-creation) of sleeps and creations.

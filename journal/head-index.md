@@ -89,3 +89,14 @@ Each process leaves 33 objects under `logs/`. `hosts` and the watchers list only
 `wakedisk gc` still lists all. So does the sweep of a log store, whose listings cannot start at a key.
 
 Two of these decisions were later replaced: [`list-names` consults the heads](late-index-entries.md), and [labels have an index](label-index.md).
+
+## `fsck` without the purged names
+
+Listing `heads/` made `fsck` grow with history, only to find heads that lack an entry. But such a head almost always has a pin or packs, which `fsck` lists anyway. It now reads the heads of the indexes, and follows any other owner
+of a pin or pack. That leaves a disk without either, and redirects, to `--all-names`. A live head before a newer incarnation is found as `list-names` confirms entries: by LISTs where live heads are dense, and otherwise by one GET each.
+
+Four hosts share the standard store's 22,000 reads a second. A fork took four requests: its head, its pin, its label's entry and the listing of its packs. That allows 1,375 disks/s each, and 743 were measured on a busy machine. The entries
+of labels and tenants are now collected and listed together, which leaves three requests, and a roofline of 1,830. Two million forks took 372 s, or 1,346 a second and host, on 2.9 cores in all. The two changes were measured only together. Beyond seven hosts,
+the store's limit is below 1,000 each.
+
+`owned/` was neither checked nor repaired, and an entry that a late PUT created again stayed for ever, since a final tombstone does not name its tenant. GC's entry now does.

@@ -37,3 +37,7 @@ No stored object is empty, but GC's reports count a pin as 0 bytes. Three "objec
 With the PUT delayed by 25 s in `dev-store`, the previous build printed the purged name and this one does not. `list-names` of two million disks and two million purged names
 went from 11 s to 42 s, all on one core. Parsing full pages on other threads, and shortening the last LIST of each range, gave 28 s on a machine with a load of 100. That
 **misses** the 20 s. The host receives 1.7 GB of XML for it; the run was not repeated on an idle machine.
+
+One task had still listed a page, waited for its two round trips of confirmation, and processed all keys. A profile showed 45 s of CPU time, most of it parsing XML. The scan now runs ahead, and each page is confirmed in a
+task of its own. Three runs took 20.7 to 20.9 s on 1.9 cores each, at the same time as one another and as ten other benchmarks, which **misses** the target by 4%. The limit is about 7 s: 30 dependent LISTs to divide
+the names, beside 30 s of parsing on six threads. How much of the rest was the machine's load is not known.

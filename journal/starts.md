@@ -152,3 +152,29 @@ random moment of its latency. Nothing suggests that S3 does, so it was not built
 dependent reads that must end before the commit does. With one base on eight hosts they are 37, and nothing was throttled.
 
 Even without copies, a lifetime has 12 PUTs and 6 deleted keys. 1,000 a second therefore exceed the standard store's 14,000 writes, and need more partitions.
+
+## The sleep's copies, and a fourth for the creation
+
+Saving the sleep's copies was wrong: no guest waits for a sleep, but its user does. They are back, and the special case is gone. The median of a fork with its wake was then simulated, with 30,000 draws of `dev-store`'s model:
+
+| Copies of the reservation, pin, commit and entry; GETs for each after a refusal | p50 | Further PUTs |
+|---|---|---|
+| 3, 3, 3, 3; 2 | 283 | |
+| 3, 3, 3, 3; 4 | 276 | 0, but nothing on a store whose ETag is an MD5 |
+| 4, 3, 3, 3; 2 | 278 | 1 |
+| **4, 4, 4, 3; 2** | **265** | 3 |
+| 4, 4, 4, 4; 2 | 262 | 4 |
+
+| Change | Before | After | PUTs of a lifetime |
+|---|---|---|---|
+| Three copies of a sleep's pack and swap | 225 | 147 to 153 | 4 more |
+| A fourth copy of the creation's three PUTs | 303 to 310 | 293 to 302; 306 as a file | 3 more |
+
+The median is thus **at** its target of 300 ms, not safely below it: the sampling error of 450 starts is about 5 ms, and beside three listings of two million names it was 325 to 348. That run took 439 ms for `fork`, 586 for `snapshot`, 306 for `move` and 167 for the sleep. The 30 ms above the roofline of 265 were not divided
+further. They include the API request, the export, the guest's connection and the store's own lateness. A lifetime now has 28.8 PUTs; copies stop while the store throttles.
+
+**A second LIST.** `bench start` counts 5 s of GC, and so missed the LIST with which each host that has cached a purged disk learned, a minute later, which packs remain. `bench churn` showed 1.4 to 1.7 LISTs for a lifetime, with
+a quarter of the sandboxes moved and a tenth retained. A purge notice now says that nothing remains. Without moves and retention, a lifetime then had 0.99 and 1.04, including the hosts' polls. A snapshot adds one.
+
+**Chains.** With `--bases chain`, the sleep took 0.9 and 4.9 s, against 233 ms with 0.4.0. Every fork there is of the fourth generation, whose sleep [waits for a check](bugs/k23-short-lived-fork-chains.md) of its ancestors' packs, and at 30 a second those
+checks exceeded `--gc-rate`. The check is now exempt from that limit. That was not timed again. A lifetime there took 5.5 to 8.7 LISTs, which **misses** the target of one for every fourth generation: a manifest does not have the sizes of its packs.
