@@ -54,13 +54,12 @@ It also found that fsck reported the slots of a log as missing if a repair delet
 
 ## Cost
 
-[The figures](../docs/benchmarks.md#encryption) miss the target on log servers, where the median flush takes 15% longer, and probably for warm reads. Neither
-has been profiled. The first suspects are the second pass over each block that a cache hit makes, and the encryption of cache inserts, which competes with flushes.
+[The figures](../docs/benchmarks.md#encryption) meet the target of 5% for sequential I/O.
 
-## A silent key store at a restart
+**Flushes.** At 3,000 a second, the cipher's functions are about 2.5% of the guest threads' samples: 1% for AES-GCM, and the rest for the salt, the HMAC and the key schedule of each record, with cold caches.
+With the encryption of packs and of the cache, a flush takes 3 to 6% more CPU time in the host, in seven pairs of seven with log servers. That is within a factor of two of the cipher alone. One thread
+runs these flushes and is busy for most of the time, so queueing probably amplifies it: the median rose by 8% on idle cores, and by −2 to 15% in six pairs on a busy machine.
+The p99 of those pairs changed by −34 to +39%, and that of the idle pair doubled. No cause for that was found in the profile, and runs of 12 s cannot resolve 5% of it.
 
-With every request to the key store dropped, a plaintext guest continued after 6.2 s, and the API answered after 15.1 s. The start waited 5 s for the master key's record,
-and the API for four attempts at each tenant's disk, each of which held a permit that other resumptions need. Both now take 2.0 s (one run each, on a loaded machine).
-
-Not checking the master key at all while guests wait would save another 0.5 s, but a restart is when a wrong key file is most likely. One more second is the takeover's wait
-for the keys of the disks with records, which keeps all disks in one pass over the log.
+**Warm reads.** Decryption is 6% of the guest thread's samples, and the load of the tag, a cache miss, probably 3% more, whereas a plaintext block's MAC is about 2%. So a thread that is saturated loses about 7%.
+On idle cores, where fio was probably the limit, three runs gave 114, 106 and 97 thousand reads a second, against 113, 104 and 104 in plaintext. Two runs beside other load lost 10%.

@@ -59,7 +59,7 @@ it now holds every connection from the mount on, and the next server sends `FUSE
 lease ends, and the file waits 10 minutes for a server. A refusal removes the file, which closes the last descriptor and fails its requests.
 
 - **The number of opens must survive,** or a `sleep` after a crash would succeed under a running VMM. It is in a memfd that the service also holds.
-- **`OPEN` and `RELEASE` are not idempotent.** One task reads, counts and answers them, so at most one is counted and unanswered. The memfd
+- **`OPEN` and `RELEASE` are not idempotent.** One lock covers their count and their reply, so at most one is counted and unanswered. The memfd
   has that request's id beside the count, in the same write.
 - **Before Linux 6.9,** a request that a dead server has read can only be aborted. The memfd says whether `FUSE_INIT` offered resending, and whether a server
   was running. With only the second, the service drops the connection at once. Copying each request to shared memory first would work on any
@@ -89,7 +89,7 @@ reports no blocks.
 
 ## Speed
 
-The target is 0.9 times the NBD socket's rate at depths 1 and 32, and an `fsync` that is no slower. It is **not shown at depth 32**.
+The target is 0.9 times the NBD socket's rate at depths 1 and 32, and an `fsync` that is no slower. At depth 32 it needs [a second reader](#a-second-reader), which the first runs lacked.
 fio 3.33 alternated between a socket and a `--write-cache` file of one host, for 1 s per test on 128 MiB, with the `standard` store.
 These three runs used a development build on Linux 7.3, at a load average above 50 on 32 cores, so they are only an indication.
 
@@ -104,7 +104,7 @@ A write and its flush ran 15.1–16.9 times per second over NBD, and 17.2–18.9
 depth 1, and 556–698 at depth 32.
 
 - **Synchronous calls at depth 1,** as Firecracker's `Sync` engine makes them, reached 1.3 to 2.6 times NBD's rate.
-- **At depth 32,** `io_uring` with `O_DIRECT` reached 0.66–0.75 times for reads, and 0.75–1.05 times for writes. [The cause](#why-depth-32-misses) is below.
+- **At depth 32,** `io_uring` with `O_DIRECT` reached 0.66–0.75 times for reads, and 0.75–1.05 times for writes. [The cause](#why-one-reader-misses-at-depth-32) is below.
 - **`io_uring` without `O_DIRECT`** wrote at 0.26–0.32 times NBD's rate. We guessed that the kernel serializes such writes, which would
   limit write-through to 19 IOPS. It does not: that gave 627–629 at depth 32.
 - **Overlapping flushes miss the target.** The kernel passes a file's `fsync` calls to the server one at a time. In one run of
@@ -114,7 +114,7 @@ depth 1, and 556–698 at depth 32.
 The first client of `bench --protocol file` used Tokio's shared blocking pool. Under an open-loop load, the requests to a paused host's
 files occupied all its 512 threads, so the benchmark could not open the new host's file and hung. Each file now has its own pool.
 
-### Why depth 32 misses
+### Why one reader misses at depth 32
 
 A release build, again on a busy machine, with CPU time per cached 4 KiB read from the least disturbed run:
 
@@ -138,8 +138,21 @@ The commit "Try further readers of a file, polling and other readahead sizes" ha
 | One more reader during a backlog | 1.42, 0.66 | 0.82, 1.09 |
 | Three more | 0.76, 0.99 | 1.03, 1.06 |
 
-NBD's own rate varied twofold between these runs, so they only suggest that further readers reach the target, with more CPU. They were not kept: with several readers, more than one `OPEN` can be
-unanswered in a [crash](#crashes), and a wrong count of opens lets a `sleep` succeed under a running VMM. That needs solving first, and a run on an idle machine. FUSE over `io_uring` is disabled by default, and was not tried.
+NBD's own rate varied twofold between these runs, so they only suggested that further readers help. FUSE over `io_uring` is disabled by default, and was not tried.
+
+### A second reader
+
+After eight requests without a pause, a second task reads up to 128, and passes the first that must wait to the main task. A lock from the count of an `OPEN` or `RELEASE` to
+its reply keeps [at most one](#crashes) of them counted and unanswered. Multiples of NBD's rate at depth 32, on 32 idle cores, each the median of three rounds:
+
+| Readers | Reads | Writes |
+|---|---|---|
+| One | 0.97, 0.97, 0.81 | 1.02, 1.05, 0.79 |
+| **Two** | 1.47, 1.44, 1.31 | 0.85, 1.30, 0.90 |
+| Three | 1.55, 1.58, 1.26 | 1.04, 1.11, 0.87 |
+
+The third run's writes were disturbed by other tenants of the machine. Writes gain nothing measurable, probably since they share the disk's lock. [Later runs](../docs/benchmarks.md#random-io) gave
+0.90 to 1.22 for reads, and 1.12 to 1.38 for writes.
 
 ## Traps and wrong guesses
 

@@ -54,9 +54,33 @@ The pauses on the main bucket meet their targets of 2.5 s for 100 guests and 4 s
 shorter. The start, the takeover and the two swaps of each head are a chain of requests to the main bucket either way. Not tried: starting the takeover before the
 new log exists, and one swap for both the release and the resumption.
 
-The journal was to cost at most 5% of write IOPS and flush latency. It misses that at depth 32 (11%) and for serial flushes (8%), where the ranges of three
-runs only just overlap, and it costs 23% of a sequential write. No profile was taken. Each write is copied and checksummed under the disk's lock, and a growing journal
-takes page faults.
+## The journal's cost
+
+It was to cost at most 5%, and first cost 23% of a sequential write, 11% of writes at depth 32 and 8% of a serial flush.
+
+**Sequential writes.** I suspected page faults. In a profile they were 1.3% of the host's samples, beside about 5% for the copy and 1% for the CRC. That is little, but all of it ran
+under the disk's lock, for nearly as long as the connection's reader needs for the same bytes. Threads that waited for the lock could not run that reader either.
+A large write now reserves its segments, fills them without the lock, and links them. If a flush has cut the generation meanwhile, it copies again.
+
+| `bench io --size 4G --rounds 0`, one binary, 32 idle cores | MB/s | Host's cores |
+|---|---|---|
+| No journal | 1,674, 1,520, 1,530 | 4.7, 4.6, 4.7 |
+| The copy under the lock | 1,283, 1,257, 1,257 | 4.1, 4.1, 3.9 |
+| **The copy outside it** | 1,706, 1,590, 1,585 | 5.5, 5.6, 5.0 |
+
+The roofline is the first row: the reader's copy from the socket.
+
+**Serial flushes.** The 8% was noise. Four alternating pairs gave 0.555, 0.530, 0.481 and 0.490 ms with the journal, and 0.532, 0.583, 0.592 and 0.522 without. Its own functions
+and the CRC are about 1% of the guest threads' samples at 3,000 flushes/s.
+
+**Small writes at depth 32 still miss.** One thread serves them, so every microsecond counts. With fio on idle cores, two runs gave 60,000 and 50,000 a second, against 70,000 and 75,000 without the journal.
+
+| Change | Result |
+|---|---|
+| A `compute` thread allocates the journal's pages ahead | Kept. 11 of the 12 samples in tmpfs's allocation left the guest's thread. The [rates afterwards](../docs/benchmarks.md#random-io) are 7% and 22% below those without a journal, too noisy to show its gain |
+| Using the journal's pages as the write buffers | Not built: buffers live until the checkpoint, and journal entries only until the flush |
+
+The two copies of a block, to the heap and to the journal, are 21% of that thread's samples, and both go to memory that no CPU cache has. So a design with a second copy costs about 10% here, and only the last row could reach 5%.
 
 ## Limits
 
