@@ -679,9 +679,16 @@ class Checker:
     def is_replaced_log(self, event: dict) -> bool:
         """Returns whether the log of event is older than an upgrade whose old process had handed over all its disks.
 
-        That process no longer has the API's socket, so it answers no probe while it retires its log.
+        That process no longer has the API's socket, so it answers no probe while it retires its log. Only a fault can
+        stop its heartbeats.
         """
-        return any(
+        has_fault = any(
+            fault["host"] in (None, event["host"])
+            and fault["kind"] not in HARMLESS_FAULTS
+            and fault["start"] < event["end"] < fault["end"] + 16
+            for fault in self.by_type["fault"]
+        )
+        return has_fault and any(
             upgrade["host"] == hand_over["host"] == event["host"]
             and event["log"] in upgrade["earlier_log_ids"]
             and upgrade["start"] < hand_over["end"] < event["end"] < upgrade["end"]
