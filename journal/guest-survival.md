@@ -50,9 +50,24 @@ The fuzz target `journal` found nothing in 6.3 million inputs (five minutes, one
 
 ## Targets
 
-The pauses on the main bucket meet their targets of 2.5 s for 100 guests and 4 s for 800. With log servers they miss 1.5 s and 2.5 s, and are hardly
-shorter. The start, the takeover and the two swaps of each head are a chain of requests to the main bucket either way. Not tried: starting the takeover before the
-new log exists, and one swap for both the release and the resumption.
+The targets are 2.5 s for 100 guests and 4 s for 800, or 1.5 s and 2.5 s with log servers. With those, the pauses were at first 1.83 and 3.31 s (medians of three), and
+are now 1.44 and 2.20 s (one run each). The changes were timed only together:
+
+| Change | Expected gain, ms |
+|---|---|
+| The start reads the bucket's format and the marker of log servers at once, and hedges those, the cordon and the log's marker | 200 |
+| The successor lists the lanes during its claim | 60 |
+| Up to 1,476 disks are opened at once with 20,000 descriptors, instead of 156. The packaged unit's limit already allowed all | 1,000 for 800 guests |
+| A small pack shares the PUT of its run | Only requests |
+
+I had blamed the chain of requests for the 800 too, until a trace showed that only 184 of them had joined the takeover. The others waited for a permit, in five rounds.
+
+| Last guest, ms after the kill | Claimed | Sealed | Records read | Run stored | Released | Awake |
+|---|---|---|---|---|---|---|
+| 100 | 436 | 641 | 875 | 1,175 | 1,312 | 1,400 |
+| 800 | 685 | 920 | 1,297 | 1,973 | 2,131 | 2,309 |
+
+Not tried: starting the takeover before the new log exists, and one swap for both the release and the resumption.
 
 ## The journal's cost
 

@@ -99,3 +99,22 @@ A later run of 6b21d8e6 on an idle machine, one of each case, with all changes t
 | Idle | 1,755 / 1,882 / 1,988 | 2,773 |
 | 100 disks | 1,227 / 1,337 / 1,472 | 1,831 |
 | Idle with `--disk-skew 1`: checkpoints by bytes; at equal intervals | 1,728 / 1,878 / 1,934; 1,580 / 1,681 / 1,829 | |
+
+At 160ef346, again one run of each: 1,627 / 1,851 idle, 2,008 / 2,284 busy, and 1,348 / 1,568 for 100 disks, at 50% and for the last. The last two are
+9% and 7% slower than above, and 100 disks miss their 1.5 s. Single runs do not show whether that is noise.
+
+## The limit on the bucket alone
+
+100 disks took 2,284 / 2,561 ms in that run, beside another benchmark. The target of 2.2 s is below the limit of this protocol:
+
+| Step | Last disk, ms |
+|---|---|
+| The process exits, and the wake reads the head and the descriptor | 170 |
+| The slowest of 32 hedged listings, beside the claim | 125 |
+| The commit lease of 1.5 s, and its margin for clocks | 1,650 |
+| The check of the seals | 65 |
+| Two hedged swaps and a flush | 350 |
+| Sum | 2,360 |
+
+One swap instead of two would leave 2,260. Only a shorter lease gets below 2.2 s. At 1.2 s, an idle host's lease would end as soon as a heartbeat took over 200 ms, and its
+guests' cached reads would wait. That was not built.
