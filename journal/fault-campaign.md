@@ -586,7 +586,7 @@ the restart itself counted as the cause.
 | 29 cases: journals that are missing, damaged, stale or copied; disks that were woken, restored, deleted or slept meanwhile; a second daemon beside a paused one | 28 as documented. An earlier content that is written back into the same file is accepted, and the guest reads old data. Nothing can detect that, so it became a documented assumption and a negative control |
 | Random kills with held PUTs, GC, spills, unaligned writes and trims, on NBD and files; on vhost-user-blk with 16 requests in flight | No lost write and no wrong read |
 | Sleeps, snapshots and readers of a mappable file; a full tmpfs | No false success |
-| A kill of either process while an upgrade moves 90 guests | 41 to 74 were refused, since a disk in transit has no journal. That remains. Their files also hung for 10 minutes, which is fixed |
+| A kill of either process while an upgrade moves 90 guests | 41 to 74 were refused, since a disk in transit had no journal. Their files also hung for 10 minutes. Both are fixed |
 | A tenant that is destroyed while its guest waits for a resumption | Its plaintext journal stayed. Fixed |
 | Eight bulk writers on 200 Mbit/s, with default limits | None was refused if they wrote in sequence, and five if two thirds of their writes were overwrites |
 
@@ -596,11 +596,31 @@ It cannot, because a layer keeps the lowest pack that it has ever named.
 Of six runs at fa589976, none of which lost a write, three failed while the recorder itself stalled for up to 45 s on
 a saturated disk. They passed with the same seeds once it removed images in another thread, or ran in a tmpfs.
 
-One of the four final runs (`--seed 31 --file-share 0.4`) failed, both times while the store throttled. Neither was reproduced at the time:
+One of four runs at 176272a0 (`--seed 31 --file-share 0.4`) failed, both times while the store throttled. Neither was reproduced at the time:
 
 - `stall_not_reported`: a write waited 13 s, and `status` mostly had no `stall_reason`. It was the first write of a client that had reconnected after a
   second, so it probably waited for the swaps that set and clear the quiesced flag. Each throttled swap is reported only after 8 s, and
   the write waits for two. A reason used to be derived from a list of causes, which had now missed one for the third time. A disk therefore tracks
   its pending requests, and reports the oldest after 1 s whether or not it knows a cause (K426).
 - `takeover_without_cause`: 2.4 s after a hand-over, the successor and a peer took over the log of the replaced process, which had no disks, answered no
-  probe and could not store its heartbeats. No guest saw an error. The check is probably too strict here.
+  probe and could not store its heartbeats. No guest saw an error. The check was too strict: that process no longer has the API's socket. It now
+  allows this for a log that existed before the upgrade, after the hand-over, and during a fault.
+
+## The last check of 0.5.0
+
+[Testing](../docs/internals/testing.md#fault-campaign) has the runs at c4d5a215, with the seeds 51 to 55. Before them, a tester who had written none of
+the code read the last changes, and ran directed tests on real processes. Those scripts are not in the repository.
+
+| Directed test | Build | Result |
+|---|---|---|
+| The archive of held disks: a key that returns during or after it, a killed recoverer, a paused holder, GC, a purge and a damaged head, each followed by the loss of all log servers or log stores | 5179a260 | Every flush was read. A deleted archive gives `damaged`. An unfinalized bucket gets no archive, and 0.4.0 repairs its log |
+| A wrong, moved, rewrapped or lost key store | 5179a260 | As documented. Hosts refuse to start if a key store is lost after a move, since the binding has its first URL |
+| `fsck` against `--all-names`, with each object deleted or corrupted | 5179a260 | Only `--all-names` reports an unindexed disk without packs, and the damaged head of a former name |
+| Kills and pauses of either process of an upgrade, with 40 to 90 guests | 5179a260 | None was refused |
+| 503 for the heads of a lost host's 300 disks, while 20 clients create, wake and sleep other disks on its recoverer | 698cf526 | A cycle takes 14 s instead of 0.6 s. Before recovery had its own window, each timed out after 60 s |
+| A drain and a purge while a guest waits for its key | 698cf526 | The plaintext journal stayed until the next start. Fixed |
+| 23 kills under a vhost-user-blk guest with 16 requests in flight; kills with held PUTs under NBD and files; eight overwriting bulk writers | c4d5a215 | No refusal and no wrong read, in 110,000 requests on vhost-user-blk |
+
+Two negative controls depend on timing. `servers_rolled_back` once passed, because the harness skipped its rollback after a host had opened a new
+group. It now always rolls back. In the last run of `store_data_loss` with files, no guest of the two killed hosts had flushed in the last 2 s, so it
+failed with `completed_write_lost_in_takeover` instead of `lost_flush`. It was not repeated.
