@@ -102,6 +102,8 @@ The same build with 1,000 sandboxes a second and their GC, on 17 shards. **The t
    against 11 GB for 15 with two. A host should not claim a log that it has no memory for, and a claim that waits should not expire.
 4. **The flush's median is the rig's,** and so is the steal behind most of its tail. The product's own part is the 6 ms in which a record waits for its batch's turn.
 
+Items 2 and 3 have [since been changed](recovery-priority.md). That was measured only in simulation, so these tables were not repeated.
+
 I guessed twice that one setting of the rig would let 125 readers finish at once: first fewer copies of requests and fewer idle connections, then fewer concurrent requests. Any shard that is slower than the others collects all
 readers' requests, and its connections then time out. Only waves worked.
 
