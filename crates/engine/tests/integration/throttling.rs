@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::runtime::RngSeed;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::GcOptions;
 use wakedisk_format::{PackId, PackPosition, keys};
@@ -82,14 +83,25 @@ async fn garbage_of_sleeping_disks_shrinks_while_the_store_throttles() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn half_of_the_put_budget_at_most_doubles_the_p99() {
-    let fleet = start_loaded_host(Conditions { write_rate: Some(57.0), ..Conditions::default() }).await;
-    sleep_seconds(100).await;
-    let p99 = fleet.measure_activity(200).await[0].get_latency_milliseconds(0.99);
-    // The host created about 7,000 objects.
-    let slot_count = fleet.cluster.count_objects("logs/");
-    assert!(p99 <= 2 * 190 && slot_count < 600, "p99={p99} slot_count={slot_count}");
+/// Also seeds tokio's generator, which orders the receivers of a `watch` and so changes a p99 by several percent.
+fn run_with_seed<T>(seed: u64, test: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.build().unwrap().block_on(test)
+}
+
+#[test]
+fn half_of_the_put_budget_at_most_doubles_the_p99() {
+    for seed in 0..3 {
+        run_with_seed(seed, async {
+            let fleet = start_loaded_host(Conditions { write_rate: Some(57.0), ..Conditions::default() }).await;
+            sleep_seconds(100).await;
+            let p99 = fleet.measure_activity(200).await[0].get_latency_milliseconds(0.99);
+            // The host created about 7,000 objects.
+            let slot_count = fleet.cluster.count_objects("logs/");
+            assert!(p99 <= 2 * 190 && slot_count < 600, "seed={seed} p99={p99} slot_count={slot_count}");
+        });
+    }
 }
 
 /// Returns the p99 of flushes in milliseconds while a backlog of deletions drains.
@@ -114,10 +126,7 @@ async fn drain_backlog_of_brief_throttling(seed_offset: u64) -> u128 {
 /// The p99 of a single seed varies by a quarter, so the bound is on the mean of five.
 #[test]
 fn backlog_of_brief_throttling_drains_without_delaying_flushes() {
-    let run_seed = |seed_offset| {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        runtime.block_on(drain_backlog_of_brief_throttling(seed_offset))
-    };
+    let run_seed = |seed_offset| run_with_seed(seed_offset, drain_backlog_of_brief_throttling(seed_offset));
     let p99s = [0, 1, 2, 3, 4].map(run_seed);
     assert!(p99s.iter().sum::<u128>() / 5 <= 230, "p99s={p99s:?}");
 }
