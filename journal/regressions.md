@@ -32,3 +32,18 @@ requests are the same. So the cost is in the client, which now reads the host's 
 the recovery, and not the lease, decides the time. The probable cause is that a disk's delta now follows all
 [shares](takeover.md#dividing-the-work), which take 1,000 more PUTs and gain nothing within one machine. Larger shares
 without peers gained about 0.1 s of it. A [timeline](takeover.md#a-paused-or-partitioned-host) later led to a fix.
+
+## Log servers beside other jobs
+
+In the last comparison of 0.5.0 with 0.4.0, up to 24 jobs ran at once, the log servers of all of them synced to one drive, and the hypervisor stole 20% of
+the CPU time. Log servers were then slower than the log stores of 0.4.0, whose simulated latency does not depend on the drive.
+
+| Median and range of three, ms | 0.4.0 with log stores | 0.5.0 with log servers | One job at a time: 0.4.0 | 0.5.0 |
+|---|---|---|---|---|
+| `sqlite-wal` | 2,773 (2,759–5,316) | 12,143 (6,898–23,161) | 2,205 (2,197–2,266) | 419 (408–438) |
+| `git-fsync` | 4,490 (3,191–4,498) | 7,967 (5,417–19,017) | 2,516 (2,476–2,656) | 402 (270–464) |
+| `dpkg` | 3,023 (2,996–5,484) | 10,582 (7,845–11,580) | | |
+| `pip` | 1,500 (1,214–1,747) | 2,836 (746–4,444) | | |
+| Crash to first read without `--force` | 3,748 (3,634–7,827) | 4,238 (3,697–5,843) | | |
+
+The repetition shows that the machine caused it, but not whether the drive or the stolen CPU did. It reached its timeout before the other rows and those of log stores.
