@@ -159,6 +159,54 @@ re-attachment was changed to use one checkpoint, seeds 100,000 to 199,999 all pa
 | Maintenance of a sleeping disk | 13,652 | 19,154 |
 | Slow fork fenced by GC | 342 | 347 |
 
+## Review of the exemptions, for 0.5.0
+
+Several checks had been weakened to pass one seed each. An exemption that stays open for the rest of its seed also hides the
+next bug, so each now needs evidence of its own case.
+
+| Exemption | It applied | It now needs |
+|---|---|---|
+| A failed deletion in `gc_errors` | After any 16 refused DELETEs | 16 refusals for one first key |
+| `key_unavailable` | At any time | A fault of the key store, or of that tenant's record, during the request or the 5 s before it |
+| `log_unavailable` from a tenant's disk | At any time | Removed: a repair now reads only the main bucket |
+| fsck reports a key that its host lacks | At any time | Removed with K443 |
+| A refused resumption | After any sleep of the disk, any drain, or any disabling of its tenant | Also a head that shows the end of that attachment |
+| A pack without a head after a restore of the bucket | To any pack of a removed disk | The position of a compaction's pack, and still no head |
+
+Three changes were sound. A forced wake that fails for its key may have ended an attachment, because the key can vanish after
+the wake has checked it; `forced_wake_without_the_key_leaves_the_holder_running` covers the other order. Audits without a key
+start only during the faults, which reduces their number but accepts no other result. And `head_check` must allow the resumption
+of a recovered head: only the journal shows whether writes are missing, and the rules of resumption check that.
+
+A test of the engine had become vacuous: it ended the attachment itself before the restore or resize that should end it.
+
+The simulator also gained quotas. These bugs were injected to test the new checks, from seed 600000:
+
+| Bug | Failing seeds |
+|---|---|
+| The bound of a quota ignores grants | 3 of 688 |
+| A grant never expires | 4 of 604 |
+| A suspended disk is not resumed from its third epoch on | 3 of 226 |
+
+## The seeds of 0.5.0
+
+The goal was 100,000 new seeds on the release's code. **It was missed:** 69,500 ran on two builds, because the tests needed the
+same cores. None of them had upgrades.
+
+| Build | Seeds | Count | Failures |
+|---|---|---|---|
+| 58bd2fbc | 13,250 from 50000000; 6,000 from 1000050000000; 3,750 from 2000050000000 | 23,000 | 1, an error of the check |
+| c4d5a215 before its last rebase | 27,500 from 60000000; 11,750 from 1000060000000; 7,250 from 2000060000000 | 46,500 | 0 |
+
+The second build lacked these changes of code that the simulator runs: a drain cancels waiting resumptions, a hand-over waits for
+its journal's lock, and `copy_without_sources` moved to `protocol`. Six earlier builds ran another 48,400 new seeds, 5,600 of them
+with upgrades, and one of those 48,400 failed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1000001016188, before f4ebcbd8 | A group of log servers failed to open, and the deletion of one of its streams was misrouted. Sweeps skip numbers from `next_server_group_number` on, so the empty stream stayed while the log published no later group | The heartbeat raises that number past a group that failed to open. For the model, that is a publication followed by a drop |
+| 50001131 at 58bd2fbc | The check of the quota counted an abandoned undelete's reservation, which was never linked and so is no disk | It counts from the link |
+
 ## Limits
 
 - One thread: races between two statements without an `await` between them are not explored.
