@@ -44,7 +44,7 @@ pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::{RequestScope, TenantScope};
 pub use util::tenant_scope::check_tenant;
 pub use wakedisk_format::{
-    Account, AttachmentId, BucketId, Claim, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId,
+    Account, AttachmentId, BucketId, Claim, ClusterId, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId,
     LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress, MAX_DISK_SIZE, QuotaAmount, ReleaseReason,
     SERVER_GROUP_SIZES, SecretKey, SnapshotName, TenantName, TenantState, is_replica_name,
 };

@@ -1,5 +1,7 @@
 //! What a bucket may contain, and what each host can do with it.
 
+use crate::ClusterId;
+
 /// The version of the objects that only a finalized bucket has. Release 0.4.0 refuses them.
 pub const FINALIZED_VERSION: u8 = 5;
 
@@ -9,6 +11,12 @@ pub const FINALIZED_VERSION: u8 = 5;
 pub struct BucketFormat {
     /// Every migration has finished.
     pub is_finalized: bool,
+}
+
+/// Created on first use, and never changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClusterIdentity {
+    pub id: ClusterId,
 }
 
 bitflags::bitflags! {

@@ -148,6 +148,10 @@ define_random_id! {
 }
 
 define_random_id! {
+    /// Identifies a cluster. A copy of its bucket has the same id.
+    ClusterId
+}
+define_random_id! {
     /// A hash of the address at which a host reaches the main bucket, which tells that bucket from its copies.
     BucketId
 }

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use wakedisk_block::SECTOR_SIZE;
 
 use crate::{
-    AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, CommitHeader, CordonState, Directory, DiskState,
-    Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head, KeyStoreBinding,
-    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef, Marker,
-    MasterKeyRecord, PackPosition, Pin, Record, RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot, SnapshotDirectory,
-    SnapshotPage, TenantRecord, TenantState, WRITE_QUORUM,
+    AccessHistory, BLOCK_SIZE, BucketFormat, CHUNK_SIZE, ChangeSet, ClusterIdentity, CommitHeader, CordonState,
+    Directory, DiskState, Features, FormatError, FragmentTable, GcAudit, GcBatch, GcClock, GroupMarker, Head,
+    KeyStoreBinding, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogState, MAX_DISK_SIZE, ManifestRef,
+    Marker, MasterKeyRecord, PackPosition, Pin, Record, RunUsage, SERVER_GROUP_SIZES, ServerGroup, Snapshot,
+    SnapshotDirectory, SnapshotPage, TenantRecord, TenantState, WRITE_QUORUM,
 };
 
 const MAX_BLOCK_COUNT: u64 = MAX_DISK_SIZE / BLOCK_SIZE as u64;
@@ -45,6 +45,7 @@ impl Invariants for AccessHistory {}
 impl Invariants for CommitHeader {}
 impl Invariants for CordonState {}
 impl Invariants for BucketFormat {}
+impl Invariants for ClusterIdentity {}
 impl Invariants for GcClock {}
 impl Invariants for GcBatch {}
 impl Invariants for GcAudit {}

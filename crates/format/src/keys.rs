@@ -11,6 +11,7 @@ pub use self::index::{
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
 pub const BUCKET_FORMAT_KEY: &str = "cluster/format";
+pub const CLUSTER_ID_KEY: &str = "cluster/id";
 pub const HEADS_PREFIX: &str = "heads/";
 pub const LOGS_PREFIX: &str = "logs/";
 /// Holds one marker for each log that has not been recovered and cleaned up.

@@ -33,7 +33,7 @@ mod tenant;
 mod zone;
 
 pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_backup_object};
-pub use bucket_format::{BucketFormat, FINALIZED_VERSION, Features};
+pub use bucket_format::{BucketFormat, ClusterIdentity, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use cipher::{KEY_SIZE, KeyBytes, KeyId, SecretKey, SectionCipher};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
@@ -48,8 +48,8 @@ pub use head::{
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
-    AttachmentId, BucketId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId, SnapshotId,
-    SnapshotName, StreamIncarnation, TenantName, is_replica_name,
+    AttachmentId, BucketId, ClusterId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId,
+    SnapshotId, SnapshotName, StreamIncarnation, TenantName, is_replica_name,
 };
 pub use invariants::Invariants;
 pub use log::{

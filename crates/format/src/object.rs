@@ -6,9 +6,9 @@ use prost::Message;
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
-    BucketFormat, CheckpointTable, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError, GcAudit, GcBatch,
-    GcClock, GroupMarker, Head, Invariants, KeyStoreBinding, LogDescriptor, MasterKeyRecord, Pin, SnapshotDirectory,
-    SnapshotPage, TenantRecord, format1,
+    BucketFormat, CheckpointTable, ClusterIdentity, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError,
+    GcAudit, GcBatch, GcClock, GroupMarker, Head, Invariants, KeyStoreBinding, LogDescriptor, MasterKeyRecord, Pin,
+    SnapshotDirectory, SnapshotPage, TenantRecord, format1,
 };
 
 const MIRRORED_COMMIT_VERSION: u8 = 4;
@@ -83,6 +83,7 @@ define_object!(
     max_version = MIRRORED_COMMIT_VERSION,
     get_commit_version
 );
+define_object!(ClusterIdentity, version = 5, schema::ClusterIdentityMessage, refuse_format_1);
 define_object!(BucketFormat, version = 5, schema::BucketFormatMessage, refuse_format_1);
 define_object!(MasterKeyRecord, version = 5, schema::MasterKeyMessage, refuse_format_1);
 define_object!(KeyStoreBinding, version = 5, schema::KeyStoreBindingMessage, refuse_format_1);

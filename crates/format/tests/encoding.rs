@@ -183,6 +183,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(CommitHeader::Seal);
     assert_object_round_trip(Marker);
     assert_object_round_trip(BucketFormat { is_finalized: true });
+    assert_object_round_trip(ClusterIdentity { id: 7.into() });
     assert_object_round_trip(CordonState { is_set: true, nonce: 7 });
 }
 

@@ -1,6 +1,7 @@
 //! Typed access to heads, pins, descriptors and slots. No other module builds their keys.
 
 mod checkpoint_tables;
+mod cluster_id;
 mod content_version;
 mod deleter;
 mod descriptors;
@@ -28,6 +29,7 @@ mod slots;
 mod snapshot_pages;
 mod undeletion;
 
+pub(crate) use self::cluster_id::read_or_create_cluster_id;
 pub use self::content_version::ContentVersion;
 pub(crate) use self::content_version::check_content_version;
 pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};

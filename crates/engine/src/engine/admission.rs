@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use wakedisk_format::{LogDescriptor, LogState};
+use wakedisk_format::{ClusterId, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
 use super::Engine;
-use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor};
+use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor, read_or_create_cluster_id};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
@@ -18,6 +18,11 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 const UNSUPPORTED_VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 impl Engine {
+    /// Returns the id in the bucket, which the first call creates.
+    pub async fn get_cluster_id(&self) -> Result<ClusterId> {
+        read_or_create_cluster_id(&self.store).await
+    }
+
     /// Returns whether this host writes format 5, as every host does before a finalization changes any head.
     pub fn is_format_5_written(&self) -> bool {
         self.gate.get_known_stage() > FormatStage::Compatible

@@ -7,8 +7,8 @@
 use prost::Message;
 
 use crate::{
-    AttachmentId, BucketFormat, BucketId, CordonState, DiskId, DiskKey, DiskName, Features, FormatError, Location,
-    LogId, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
+    AttachmentId, BucketFormat, BucketId, ClusterId, ClusterIdentity, CordonState, DiskId, DiskKey, DiskName, Features,
+    FormatError, Location, LogId, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -132,7 +132,7 @@ macro_rules! define_ids {
     )*};
 }
 
-define_ids!(AttachmentId, BucketId, DiskId, LogId, SnapshotId, StreamIncarnation);
+define_ids!(AttachmentId, BucketId, ClusterId, DiskId, LogId, SnapshotId, StreamIncarnation);
 
 #[derive(Clone, PartialEq, Message)]
 pub struct EmptyMessage {}
@@ -154,6 +154,10 @@ define_message!(CordonState => CordonStateMessage {
 
 define_message!(BucketFormat => BucketFormatMessage {
     #[prost(bool, tag = "1")] is_finalized: bool,
+});
+
+define_message!(ClusterIdentity => ClusterIdentityMessage {
+    #[prost(bytes = "vec", tag = "1")] id: Vec<u8>,
 });
 
 /// Unknown flags are kept.
