@@ -26,6 +26,10 @@ MAX_FILE_WRITE_SECTORS = 2048
 BACKUP_SNAPSHOT_TIMEOUT = 30
 # Seconds after the return of a tenant's record in which a request may still fail for lack of it.
 KEY_RETURN_TIMEOUT = 5
+# Seconds for which a takeover counts as running if its recoverer died before it logged the end.
+UNLOGGED_TAKEOVER_DURATION = 15
+# Seconds after the end of a fault in which a holder may still be too slow for a forced wake.
+FAULT_RECOVERY_TIMEOUT = 5
 SPILL_EXTENT_COUNT = 65536
 GENERATION_CUTTING_OPERATIONS = ("snapshot", "export", "resize", "delete_snapshot", "sleep", "wake", "fork_current")
 INDETERMINATE_OUTCOMES = ("timeout", "client_timeout", "connection_lost", "host_unreachable")
@@ -133,6 +137,11 @@ def is_resumable_fault(fault: dict) -> bool:
     return fault["kind"].startswith("restart") or bool(fault.get("keeps_journals"))
 
 
+def may_end_attachment(drain: dict, session: "Session") -> bool:
+    """Returns whether drain may have slept session's disk. A successful drain names the disks that it slept."""
+    return drain["outcome"] != "ok" or drain["is_discarding"] or session.wake["name"] in drain["names"]
+
+
 class Session:
     def __init__(self, wake, requests):
         self.id, self.disk, self.host, self.wake = wake["session"], wake["disk"], wake["host"], wake
@@ -162,6 +171,11 @@ class Session:
         ]
         return self.count_completed_writes(max(coverage_times, default=0))
 
+    def get_last_flush_start(self, time):
+        """Returns when the last flush that was acknowledged by time began, or else when the wake began."""
+        starts = (flush["start"] for flush in self.flushes if flush["result"] == "ok" and flush["end"] <= time)
+        return max(starts, default=self.wake["start"])
+
 
 class Version:
     """Content that is fixed once observed: either image, or a prefix of session's writes within the bounds."""
@@ -178,6 +192,8 @@ class Checker:
         self.events, self.violations, self.counts = events, [], collections.Counter()
         self.by_type, requests, self.calls = (collections.defaultdict(list) for _ in range(3))
         for event in events:
+            if event["type"] == "takeover" and not event["is_end_logged"]:
+                event = event | {"end": event["start"] + UNLOGGED_TAKEOVER_DURATION}
             self.by_type[event["type"]].append(event)
         for request in self.by_type["request"]:
             requests[request["session"]].append(request)
@@ -291,11 +307,41 @@ class Checker:
             and drain["end"] > session.wake["start"]
             for drain in self.by_type["drain"]
         )
-        return is_requested and bool(self.get_takeovers(session, time))
+        return is_requested and self.may_be_taken_over(session, time, time)
 
-    def list_release_claims(self, session, time):
-        """Returns the claims of responses until time that the disk has all of session's completed writes."""
-        count, claims = session.count_completed_writes(math.inf), []
+    def may_miss_wake_request(self, session, time):
+        """Returns whether a fault may have kept session's host from serving a wake that began by time.
+
+        That is a fault of that host since the guest's last flush, or one of a store or the waking host during a wake.
+        """
+        flush_start = session.get_last_flush_start(time)
+        windows = [({session.host}, flush_start, time)] + [
+            ({None, call["host"], (call["body"] or {}).get("request", {}).get("on")}, call["start"], call["end"])
+            for call in self.calls[session.disk]
+            if call["operation"] in ("wake", "sleep")
+            and call["start"] > session.wake["end"]
+            and call["end"] > flush_start
+            and call["start"] <= time
+        ]
+        return any(
+            (fault["host"] in hosts or "auto" in hosts)
+            and fault["start"] <= end
+            and fault["end"] + FAULT_RECOVERY_TIMEOUT >= start
+            for fault in self.by_type["fault"]
+            for hosts, start, end in windows
+        )
+
+    def list_release_claims(self, session, next_wake):
+        """Returns the claims of responses until next_wake's that the disk has all of session's completed writes."""
+        count, claims, time = session.count_completed_writes(math.inf), [], next_wake["end"]
+        if not self.may_miss_wake_request(session, time):
+            claims.append(
+                (
+                    session.count_completed_writes(next_wake["start"]),
+                    "completed_write_lost_by_healthy_holder",
+                    f"no fault of {session.host} before the wake at time={time}",
+                )
+            )
         for event in self.by_type["sleep"]:
             if event["disk"] == session.disk and session.wake["end"] < event["start"] and event["end"] <= time:
                 if not self.may_be_discarded(session, event["end"]):
@@ -323,9 +369,13 @@ class Checker:
                         f"drain at time={event['end']}",
                     )
                 )
-        if not self.get_takeovers(session, time + 1):
+        if not self.may_be_taken_over(session, time, time + 1):
             claims.append(
-                (count, "completed_write_lost_without_takeover", f"no takeover of {session.host} until time={time}")
+                (
+                    count,
+                    "completed_write_lost_without_takeover",
+                    f"no pending takeover of {session.host} at time={time}",
+                )
             )
         for call, body in self.iterate_disk_bodies(session.disk):
             if (body["last_holder"] or {}).get("attachment") == session.wake["attachment"] and body["last_holder"][
@@ -890,7 +940,7 @@ class Checker:
                         session.wake["start"],
                         session.wake["end"],
                     )
-                    source.claims = self.list_release_claims(source.session, session.wake["end"])
+                    source.claims = self.list_release_claims(source.session, session.wake)
                 if event["runs"] is None:
                     assert source.minimum == source.maximum, (
                         f"session={session.id} skipped its read of undetermined content"
@@ -1174,7 +1224,9 @@ class Checker:
         if any(call["operation"] == "delete" and call["start"] < event["end"] for call in self.calls[session.disk]):
             start = min(start, created_at - BACKUP_SNAPSHOT_TIMEOUT)
         flushed_count = session.count_flushed_writes(start)
-        minimum = flushed_count if self.get_takeovers(session, end) else session.count_completed_writes(start)
+        minimum = (
+            flushed_count if self.may_be_taken_over(session, start, end) else session.count_completed_writes(start)
+        )
         version = Version(
             opened[-1]["size"],
             None,
@@ -1229,10 +1281,10 @@ class Checker:
             return "lost_journal"
         for event in self.by_type["drain"] + self.by_type["fault"]:
             if event["host"] == session.host and event["start"] < time and event["end"] > session.wake["start"]:
-                if event["type"] == "drain":
+                if event["type"] == "drain" and may_end_attachment(event, session):
                     return "drain"
                 # 0.4.0 has no write journals.
-                if event["kind"] == "kill_in_restart" and self.configuration.get("upgrade"):
+                if event.get("kind") == "kill_in_restart" and self.configuration.get("upgrade"):
                     return event["kind"]
         return self.explain_failure(session, time, False)
 

@@ -172,7 +172,8 @@ def record_host_logs(cluster, history):
             history.record("panic" if "panicked" in text else "secret_in_log", host=server.name, message=text[-2000:])
     history.record("metrics", totals={f"log: {message}": message_counts[message] for message in COVERAGE_MESSAGES})
     for log_id, takeover in takeovers.items():
-        history.record("takeover", log=log_id, **({"start": takeover.get("end"), "end": get_time()} | takeover))
+        times = {"start": takeover.get("end"), "end": get_time()}
+        history.record("takeover", log=log_id, is_end_logged="end" in takeover, **(times | takeover))
 
 
 async def sample_metrics(cluster, samples):

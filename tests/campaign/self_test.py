@@ -1,9 +1,10 @@
-"""Doctors a real history and verifies that the checker rejects each result. Usage: self_test.py HISTORY_FILE"""
+"""Verifies that the checker rejects handwritten and doctored histories. Usage: self_test.py [HISTORY_FILE]"""
 
 import itertools
 import sys
 
 import checker
+import exemption_cases
 
 
 def encode_runs(image):
@@ -144,8 +145,8 @@ def iterate_mutations(model):
 
 
 def check_doctored_histories(events, original_report):
-    """Returns "rejected" or "accepted" for each kind of mutation that the history allows."""
-    model, results = checker.Checker(events), {}
+    """Returns "rejected" or "accepted" for each handwritten case, and each kind of mutation that the history allows."""
+    model, results = checker.Checker(events), exemption_cases.check_cases()
     model.check_contents()
     for name, expected_kind, original, build_fields in iterate_mutations(model):
         if name not in results:
@@ -166,7 +167,7 @@ def check_doctored_histories(events, original_report):
 
 
 if __name__ == "__main__":
-    history = checker.load_history(sys.argv[1])
+    history = checker.load_history(sys.argv[1]) if sys.argv[1:] else []
     outcomes = check_doctored_histories(history, checker.check_history(history))
     print(outcomes)
     sys.exit("accepted" in outcomes.values())
