@@ -95,7 +95,7 @@ def iterate_mutations(model):
             and any(
                 prefixes[-1] < session.count_completed_writes(sleeps[0]["start"])
                 for _, prefixes, label in session.published_prefixes
-                if label.startswith("wake")
+                if label.startswith(f"wake session={event['session']} ")
             )
         ):
             yield (
