@@ -32,7 +32,12 @@ impl CheckpointTable {
     /// Returns `head`, which names the table's log, with its interim checkpoint if that is newer than its own.
     pub fn advance_head(&self, head: &Head) -> Head {
         match self.find_entry(head.id, head.epoch).filter(|entry| entry.generation > head.generation) {
-            Some(entry) => Head { generation: entry.generation, manifest: entry.manifest.clone(), ..head.clone() },
+            Some(entry) => Head {
+                generation: entry.generation,
+                manifest: entry.manifest.clone(),
+                is_quiesced: false,
+                ..head.clone()
+            },
             None => head.clone(),
         }
     }

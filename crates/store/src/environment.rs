@@ -40,6 +40,12 @@ pub trait Environment: Send + Sync + 'static {
         usize::MAX
     }
 
+    /// Is called for a write that is refused because it breaks the protocol. A restored object can cause that, so only the
+    /// simulator and tests panic.
+    fn report_violation(&self, description: &str) {
+        tracing::error!("{description}");
+    }
+
     fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>);
 
     /// Runs work that would block other tasks.

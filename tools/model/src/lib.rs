@@ -17,6 +17,7 @@ pub mod interim;
 pub mod key_store;
 pub mod label_index;
 pub mod log_servers;
+pub mod lost_objects;
 pub mod mirror;
 pub mod missing_key;
 pub mod packs;

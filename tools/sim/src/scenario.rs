@@ -194,6 +194,7 @@ pub fn generate_cache_capacity(random: &Random) -> u64 {
 
 pub fn generate_process_options(random: &Random) -> ProcessOptions {
     ProcessOptions {
+        is_violation_fatal: true,
         clock_rate: 1.0 + random.choose(&[-1.0, 1.0]) * MAX_CLOCK_RATE_ERROR,
         yield_probability: random.choose(&[0.0, 0.2]),
         start_delay_probability: random.choose(&[0.0, 0.05, 0.5]),

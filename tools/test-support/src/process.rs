@@ -26,11 +26,13 @@ pub struct ProcessOptions {
     pub yield_probability: f64,
     /// The probability that a new task or blocking job starts up to 50 ms late.
     pub start_delay_probability: f64,
+    /// Whether an illegal transition panics. Only a test that replaces single objects of the store can expect one.
+    pub is_violation_fatal: bool,
 }
 
 impl Default for ProcessOptions {
     fn default() -> Self {
-        Self { clock_rate: 1.0, yield_probability: 0.0, start_delay_probability: 0.0 }
+        Self { clock_rate: 1.0, yield_probability: 0.0, start_delay_probability: 0.0, is_violation_fatal: true }
     }
 }
 
@@ -155,6 +157,10 @@ impl Environment for Process {
 
     fn generate_random(&self) -> u64 {
         self.0.random.draw_u64()
+    }
+
+    fn report_violation(&self, description: &str) {
+        assert!(!self.0.options.is_violation_fatal, "{description}");
     }
 
     fn spawn_task(&self, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {

@@ -181,8 +181,9 @@ impl DescriptorStore {
         current: &StoredDescriptor,
         mut descriptor: LogDescriptor,
     ) -> Result<DescriptorWrite> {
-        protocol::descriptor::prepare_swap(&current.descriptor, &mut descriptor, self.environment.generate_random());
         let (log_id, key) = (current.log_id, keys::format_descriptor_key(current.log_id));
+        protocol::descriptor::prepare_swap(&current.descriptor, &mut descriptor, self.environment.generate_random())
+            .map_err(|violation| violation.report(&*self.environment, &key, &current.descriptor, &descriptor))?;
         let body = encode_object(&key, &descriptor);
         // Wakes wait for the first claim and for the last swap of a takeover.
         let has_new_state = current.descriptor.state != descriptor.state;

@@ -367,6 +367,9 @@ impl HeadStore {
         mut head: Head,
     ) -> Result<HeadWrite> {
         protocol::head::prepare_swap(&current.head, &mut head, self.environment.generate_random());
+        if let Err(violation) = protocol::head::check_transition(&current.head, &head) {
+            return Err(violation.report(&*self.environment, &Self::format_key(&current.key), &current.head, &head));
+        }
         if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
         }

@@ -8,6 +8,7 @@ use std::pin::pin;
 use az::StrictAs;
 use futures::FutureExt;
 use futures::future::{Either, OptionFuture, maybe_done, select};
+use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{DiskKey, DiskName, DiskState, Marker, encode_object, keys};
 use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 
@@ -71,27 +72,29 @@ impl HeadStore {
 
     async fn read_newest_incarnation(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let probable_key = self.get_recent_key(name).unwrap_or_else(|| build_key(name, 0));
-        let known_key = match self.read_head(requester, &probable_key).await {
+        let has_head = match self.read_head(requester, &probable_key).await {
             Ok(Some(stored)) if stored.head.state == DiskState::Live => {
                 return check_request_scope(&*self.environment).map(|()| Some(stored));
             }
             // That head may be a lost tombstone, or a reservation in its place, so only a listing shows the newest one.
             Ok(None) if probable_key.incarnation > 0 => return self.list_newest_head(requester, name).await,
-            Ok(None) => None,
-            Ok(_) | Err(EngineError::Damaged(_)) => Some(probable_key),
+            Ok(None) => false,
+            Ok(_) | Err(EngineError::Damaged(_)) => true,
             Err(error) => return Err(error),
         };
-        self.find_newest_head(requester, name, std::future::ready(known_key)).boxed().await
+        let find_known_key =
+            async { (has_head || self.is_indexed(requester, &probable_key).await).then(|| probable_key.clone()) };
+        self.find_newest_head(requester, name, find_known_key).boxed().await
     }
 
     /// Like [`Self::read_newest_head`], but saves a round trip unless the first incarnation is live.
     pub async fn list_newest_head(&self, requester: Requester, name: &DiskName) -> Result<Option<StoredHead>> {
         let first_key = build_key(name, 0);
-        let find_first_key = async { self.has_head(requester, &first_key).await.then(|| first_key.clone()) };
+        let find_first_key = async { self.is_key_used(requester, &first_key).await.then(|| first_key.clone()) };
         check_owner(self.find_newest_head(requester, name, find_first_key).boxed().await?)
     }
 
-    /// `find_known_key` yields a key of `name` that has a head, and is awaited only if the listing shows none.
+    /// `find_known_key` yields a key of `name` that has or had a head, and is awaited only if the listing shows none.
     async fn find_newest_head(
         &self,
         requester: Requester,
@@ -105,7 +108,7 @@ impl HeadStore {
         };
         let read_next = async |key: &DiskKey| {
             let next_key = get_next_key(key)?;
-            Some((self.read_head(requester, &next_key).await.transpose()?, next_key))
+            Some((self.read_indexed_head(requester, &next_key).await.transpose()?, next_key))
         };
         let may_have_next =
             |result: &Result<StoredHead>| !result.as_ref().is_ok_and(|stored| !stored.head.state.is_name_free());
@@ -114,7 +117,7 @@ impl HeadStore {
         let (last, next) = join_if(read_last, read_next(&key), |last| last.as_ref().is_some_and(may_have_next)).await;
         let (mut newest, mut next) = match last {
             Some(last) => (last, next.flatten()),
-            // The listed key was corrupted.
+            // The listed key was corrupted, or the head is lost.
             None => {
                 key = self.list_head_keys(requester, name).await.pop_last().unwrap_or(key);
                 let last = self.read_existing_head(requester, &key).await;
@@ -193,6 +196,29 @@ impl HeadStore {
         self.has_object(requester, &keys::format_head_key(key), MAX_METADATA_COPY_COUNT).await
     }
 
+    /// Returns whether `live/` or `deleted/` has `key`. By rule `IndexOnlyExistingHead`, a head has then been created there.
+    async fn is_indexed(&self, requester: Requester, key: &DiskKey) -> bool {
+        let entry_keys = [IndexKind::Live, IndexKind::Deleted].map(|kind| kind.format_entry_key(key));
+        let has_entry = |index: usize| self.has_object(requester, &entry_keys[index], MAX_METADATA_COPY_COUNT);
+        futures::join!(has_entry(0), has_entry(1)) != (false, false)
+    }
+
+    /// Returns whether `key` has a head, or an index shows that it has had one.
+    pub async fn is_key_used(&self, requester: Requester, key: &DiskKey) -> bool {
+        let (has_head, is_indexed) =
+            join_if(self.has_head(requester, key), self.is_indexed(requester, key), |has_head| !has_head).await;
+        has_head || is_indexed == Some(true)
+    }
+
+    /// Like [`Self::read_head`], but fails if the head is lost. Rule `KeepKeyOfIndexedHead`.
+    async fn read_indexed_head(&self, requester: Requester, key: &DiskKey) -> Result<Option<StoredHead>> {
+        match join_if(self.read_head(requester, key), self.is_indexed(requester, key), |head| *head == Ok(None)).await {
+            // The head may have been created between the two reads.
+            (_, Some(true)) => self.read_existing_head(requester, key).await.map(Some),
+            (result, _) => result,
+        }
+    }
+
     /// Precedes each swap of `current`. Its own marker lets a listing find it while it is being swapped, and that of
     /// incarnation 1 lets [`Self::is_first_incarnation_newest`] do without a listing.
     pub async fn write_incarnation_markers(&self, requester: Requester, current: &StoredHead) {
@@ -217,13 +243,13 @@ impl HeadStore {
         self.marked_keys.lock().insert(key.clone(), ());
     }
 
-    /// Returns the keys of all heads of `name`, oldest first.
+    /// Returns the keys of all heads of `name`, oldest first. That includes the lost ones which an index has.
     pub async fn list_incarnations(&self, requester: Requester, name: &DiskName) -> Result<Vec<DiskKey>> {
         let mut disk_keys = self.list_head_keys(requester, name).await;
         let mut candidates = Vec::from_iter(disk_keys.iter().filter_map(get_next_key));
         candidates.push(build_key(name, 0));
         while let Some(key) = candidates.pop() {
-            if !disk_keys.contains(&key) && self.has_head(requester, &key).await {
+            if !disk_keys.contains(&key) && self.is_key_used(requester, &key).await {
                 candidates.extend(get_next_key(&key));
                 disk_keys.insert(key);
             }

@@ -56,4 +56,4 @@ pub(crate) use self::pins::{PinCursor, PinStore};
 pub(crate) use self::precondition::{Precondition, SwapHistory};
 pub(crate) use self::slots::{IndexedCommit, SlotStore, estimate_decoding_size};
 pub(crate) use self::snapshot_pages::SnapshotQuery;
-pub(crate) use self::undeletion::ClaimOutcome;
+pub(crate) use self::undeletion::{ClaimOutcome, ResolvedDisk};

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Parent};
 use wakedisk_store::Requester;
 
+use super::listing::explain_missing_object;
 use super::{HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::{HEAD_PAGE_COST, RateLimit};
@@ -26,24 +27,61 @@ pub(crate) enum ClaimOutcome {
     Unknown,
 }
 
+/// Where the key in a link to a disk leads.
+pub(crate) enum ResolvedDisk {
+    /// The disk's current head.
+    Found(Box<StoredHead>),
+    /// This key has no head.
+    Lost(DiskKey),
+    /// A head with another disk id has the key of a lost or damaged one. That shows nothing about the disk.
+    Replaced,
+}
+
+impl ResolvedDisk {
+    pub fn into_head(self) -> Option<StoredHead> {
+        match self {
+            Self::Found(stored) => Some(*stored),
+            Self::Lost(_) | Self::Replaced => None,
+        }
+    }
+}
+
 impl HeadStore {
     /// Returns the head that undeletes have moved `stored` to, or else `stored`.
     pub async fn follow_destinations(&self, requester: Requester, mut stored: StoredHead) -> Result<StoredHead> {
+        let mut visited_keys = BTreeSet::new();
         while let Some(destination) = &stored.head.destination
             && let Some(next) = self.read_head(requester, destination).await?
             && soft_deletion::has_moved_to(&stored.head, &next.head)
         {
+            if !visited_keys.insert(next.key.clone()) {
+                return Err(EngineError::from_damaged_object(&Self::format_key(&next.key), "it redirects to itself"));
+            }
             stored = next;
         }
         Ok(stored)
     }
 
-    /// Reads the current head of the disk that has or had a head at `key`.
+    /// Reads the current head of whichever disk has or had a head at `key`. A link has an id, and takes [`Self::resolve_disk`].
     pub async fn resolve_head(&self, requester: Requester, key: &DiskKey) -> Result<StoredHead> {
         self.follow_destinations(requester, self.read_existing_head(requester, key).await?).await
     }
 
-    /// Reads the current head of the disk that `link` names. If the purge of a damaged head has ended its redirects, this
+    /// Reads the current head of the disk `disk_id`, which has or had a head at `key`.
+    pub async fn resolve_disk(&self, requester: Requester, key: &DiskKey, disk_id: DiskId) -> Result<ResolvedDisk> {
+        let stored = match self.read_head(requester, key).await? {
+            None => return Ok(ResolvedDisk::Lost(key.clone())),
+            Some(stored) if stored.head.id != disk_id => return Ok(ResolvedDisk::Replaced),
+            Some(stored) => self.follow_destinations(requester, stored).await?,
+        };
+        Ok(match stored.head.destination.as_ref().filter(|_| stored.head.state == DiskState::Moved) {
+            None => ResolvedDisk::Found(stored.into()),
+            Some(key) if self.read_head(requester, key).await?.is_some() => ResolvedDisk::Replaced,
+            Some(key) => ResolvedDisk::Lost(key.clone()),
+        })
+    }
+
+    /// Reads the current head of the disk that `link` names. If its redirects end before that head, this
     /// searches the bucket, and returns `None` unless an intact head has `link.disk_id`.
     ///
     /// With a `rate_limit`, the search is charged to it, and `None` may be as old as [`MISSING_ANCESTOR_TTL`].
@@ -53,20 +91,20 @@ impl HeadStore {
         link: &Parent,
         rate_limit: Option<RateLimit<'_>>,
     ) -> Result<Option<StoredHead>> {
-        let is_unresolved =
-            |head: &Head| soft_deletion::is_replacement_tombstone(head) || head.state == DiskState::Moved;
-        let is_ancestor = |stored: &StoredHead| stored.head.id == link.disk_id && !is_unresolved(&stored.head);
-        let stored = self.resolve_head(requester, &link.key).await?;
-        if !is_unresolved(&stored.head) {
-            return Ok(Some(stored));
+        match self.resolve_disk(requester, &link.key, link.disk_id).await? {
+            ResolvedDisk::Found(stored) => return Ok(Some(*stored)),
+            ResolvedDisk::Lost(key) if key == link.key => {
+                return Err(explain_missing_object(&self.store, requester, &Self::format_key(&key), 0).await);
+            }
+            ResolvedDisk::Lost(_) | ResolvedDisk::Replaced => {}
         }
         let mut search_guard = None;
         loop {
             let cached_key = self.ancestor_keys.lock().get(&link.disk_id).cloned();
             if let Some(key) = cached_key
-                && let Some(stored) = self.resolve_head(requester, &key).await.ok().filter(is_ancestor)
+                && let Ok(ResolvedDisk::Found(stored)) = self.resolve_disk(requester, &key, link.disk_id).await
             {
-                return Ok(Some(stored));
+                return Ok(Some(*stored));
             }
             let searched_at = self.missing_ancestors.lock().get(&link.disk_id).copied();
             if rate_limit.is_some() && searched_at.is_some_and(|time| time.elapsed() < MISSING_ANCESTOR_TTL) {
@@ -82,7 +120,7 @@ impl HeadStore {
         let mut ancestor = None;
         if let Some((key, _)) = heads.into_iter().min_by_key(|(_, head)| head.destination.is_some()) {
             self.ancestor_keys.lock().insert(link.disk_id, key.clone());
-            ancestor = Some(self.resolve_head(requester, &key).await?).filter(is_ancestor);
+            ancestor = self.resolve_disk(requester, &key, link.disk_id).await?.into_head();
         }
         if ancestor.is_none() && rate_limit.is_some() {
             self.missing_ancestors.lock().insert(link.disk_id, Instant::now());

@@ -79,9 +79,10 @@ impl GcContext<'_> {
             let Some(parent) = link else { break };
             self.charge_operations(3).await;
             let (stored, (pins, _)) = futures::try_join!(
-                self.collector.heads.resolve_head(requester, &parent.key),
+                self.collector.heads.resolve_disk(requester, &parent.key, parent.disk_id),
                 PinStore { store, requester }.list_page(PinCursor::from_disk(parent.disk_id), 2)
             )?;
+            let Some(stored) = stored.into_head() else { break };
             if pins.len() > 1 || stored.head.state == DiskState::Deleted {
                 return Ok(pins.len() == 1);
             }

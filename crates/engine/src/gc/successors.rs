@@ -13,12 +13,9 @@ impl GcContext<'_> {
         let mut owner = stored.clone();
         while let Some(successor) = owner.head.successor {
             self.charge_operations(1).await;
-            let heads = &self.collector.heads;
-            let Some(next) = heads.read_head(self.get_requester(), &successor.key).await? else { return Ok(None) };
-            owner = heads.follow_destinations(self.get_requester(), next).await?;
-            if owner.head.id != successor.disk_id {
-                return Ok(None);
-            }
+            let resolved = self.collector.heads.resolve_disk(self.get_requester(), &successor.key, successor.disk_id);
+            let Some(next) = resolved.await?.into_head() else { return Ok(None) };
+            owner = next;
         }
         Ok(Some(owner))
     }

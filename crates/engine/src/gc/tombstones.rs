@@ -73,13 +73,12 @@ impl GcContext<'_> {
         result.map_err(DeleteError::into_engine_error)
     }
 
-    /// Returns whether `head` has a parent that is not known to be a final tombstone. A head with another id than
-    /// `parent.disk_id` has replaced a damaged one, and shows nothing about the parent.
+    /// Returns whether `head` has a parent that is not known to be a final tombstone.
     async fn has_ancestors(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
         self.charge_operations(1).await;
-        let stored = self.collector.heads.resolve_head(self.get_requester(), &parent.key).await?;
-        Ok(stored.head.id != parent.disk_id || !stored.head.is_final_tombstone())
+        let resolved = self.collector.heads.resolve_disk(self.get_requester(), &parent.key, parent.disk_id).await?;
+        Ok(resolved.into_head().is_none_or(|stored| !stored.head.is_final_tombstone()))
     }
 
     /// Releases the pin of a tombstone that has no snapshot and no successor, and reduces it to its final form.
@@ -108,11 +107,10 @@ impl GcContext<'_> {
         self.charge_operations(1).await;
         let (heads, requester) = (&self.collector.heads, self.get_requester());
         let read_parent = async {
-            heads
-                .load_snapshot_by_id(requester, heads.resolve_head(requester, &parent.key).await?, parent.snapshot_id)
-                .await
+            let stored = heads.resolve_disk(requester, &parent.key, parent.disk_id).await.ok()?.into_head()?;
+            heads.load_snapshot_by_id(requester, stored, parent.snapshot_id).await.ok()
         };
-        !read_parent.await.is_ok_and(|StoredHead { head, .. }| {
+        !read_parent.await.is_some_and(|StoredHead { head, .. }| {
             head.state == DiskState::Live
                 && head.find_snapshot(parent.snapshot_id).is_some_and(|snapshot| !snapshot.is_awaiting_release())
         })

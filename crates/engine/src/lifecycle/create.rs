@@ -174,7 +174,7 @@ impl HeadCreator {
         self.repeat_attempt(|| attempt().boxed()).await
     }
 
-    /// Creates `head` as the first incarnation of `name`, in one round trip. Returns `None` if the name has been used, and
+    /// Creates `head` as the first incarnation of `name`. Returns `None` if the name has been used, and
     /// the disk id of `head` must then not be used again.
     pub(super) async fn reserve_unused_name<'a>(
         &'a self,
@@ -182,7 +182,14 @@ impl HeadCreator {
         head: Head,
     ) -> Result<Option<Reservation<'a>>> {
         let (requester, disk_id) = (Class::Control.into(), head.id);
-        let write = pin!(self.heads.create_head(requester, DiskKey { name: name.clone(), incarnation: 0 }, head));
+        let key = DiskKey { name: name.clone(), incarnation: 0 };
+        // Rule `KeepKeyOfIndexedHead`: once a reservation has the key of a lost head, nothing shows the loss.
+        let write = pin!(async {
+            match self.heads.is_key_used(requester, &key).await {
+                true => Ok(None),
+                false => self.heads.create_head(requester, key.clone(), head).await.map(Some),
+            }
+        });
         let (write, is_newest) =
             match select(write, self.heads.is_first_incarnation_newest(requester, name).boxed()).await {
                 Either::Left(outputs) => outputs,
@@ -192,8 +199,9 @@ impl HeadCreator {
             };
         let stored = match write {
             // A later incarnation does not depend on the first.
-            Err(EngineError::Damaged(_)) => return Ok(None),
-            write => write?.into_current(),
+            Ok(None) | Err(EngineError::Damaged(_)) => return Ok(None),
+            Ok(Some(write)) => write.into_current(),
+            Err(error) => return Err(error),
         };
         Ok((stored.head.id == disk_id).then_some(Reservation { stored, is_newest }))
     }

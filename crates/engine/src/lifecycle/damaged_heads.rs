@@ -8,18 +8,18 @@ use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, PinId};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, Pin, PinId};
 use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST};
 
 use super::DiskManager;
-use crate::bucket::{HeadStore, PinCursor};
+use crate::bucket::{HeadStore, PinCursor, ResolvedDisk};
 use crate::error::{EngineError, Result};
 use crate::util::request_scope::check_request_scope;
 use crate::util::reread::read_until_confirmed;
 
 const CONCURRENT_HEAD_READS: usize = 256;
 
-/// A fork's pin whose body names a damaged head, directly or through redirects.
+/// A fork's pin whose body names a damaged or lost head, directly or through redirects.
 struct DamagedOwner {
     pin: PinId,
     damaged_key: DiskKey,
@@ -106,7 +106,7 @@ impl DamagedHeadPurge<'_> {
                  export and purge the forks of damaged disks, and run `wakedisk gc` first"
             ))),
             Err(EngineError::Damaged(_)) => Ok(None),
-            result => result.map(|head| Some(head.id)),
+            result => result.map(|head| (head.state != DiskState::Moved).then_some(head.id)),
         }
     }
 
@@ -127,41 +127,42 @@ impl DamagedHeadPurge<'_> {
         let body = read_until_confirmed(|| self.0.get_pin_store().read_pin(pin), Result::is_ok).await?;
         let Some((body, _)) = &body else { return Ok(None) };
         let Some(mut key) = body.get_fork_key().cloned() else { return Ok(None) };
+        let mut visited_keys = BTreeSet::new();
         loop {
             let read_head = || async {
                 self.0.heads.read_head(Class::Control.into(), &key).await.map(|stored| stored.map(|stored| stored.head))
             };
             let head = match read_until_confirmed(read_head, Result::is_ok).await {
-                Err(EngineError::Damaged(_)) => {
-                    return Ok(Some(DamagedOwner { pin, damaged_key: key }));
-                }
-                result => result?,
+                Ok(Some(head)) => head,
+                // A pin of an earlier release can precede its head, or outlast a fork that has failed.
+                Ok(None) if visited_keys.is_empty() && !body.is_completed() => return Ok(None),
+                Ok(None) | Err(EngineError::Damaged(_)) => return Ok(Some(DamagedOwner { pin, damaged_key: key })),
+                Err(error) => return Err(error),
             };
-            match head.filter(|head| head.state == DiskState::Moved).and_then(|head| head.destination) {
+            match head.destination.filter(|_| head.state == DiskState::Moved && visited_keys.insert(key.clone())) {
                 Some(destination) => key = destination,
                 None => return Ok(None),
             }
         }
     }
 
-    /// Returns whether `head` needs its ancestors, and a damaged head is its parent or leads to either disk.
+    /// Returns whether `head` needs its ancestors, and a damaged or lost head is its parent or leads to either disk.
     async fn has_damaged_link(&self, head: &Head) -> Result<bool> {
-        let requester = Class::Control.into();
         let Some(pin) = head.get_parent_pin().filter(|_| head.is_pin_needed()) else { return Ok(false) };
-        let resolve_links = async {
-            if let Some((body, _)) = self.0.get_pin_store().read_pin(pin).await?
-                && let Some(key) = body.get_fork_key()
-            {
-                self.0.heads.resolve_head(requester, key).await?;
+        let has_lost_link = async {
+            let body = self.0.get_pin_store().read_pin(pin).await?.map(|(body, _)| body);
+            let own_link = body.as_ref().and_then(Pin::get_fork_key).map(|key| (key, head.id));
+            let links = head.parent.iter().chain(&head.shortcut).map(|link| (&link.key, link.disk_id));
+            for (key, disk_id) in Vec::from_iter(links.chain(own_link)) {
+                if let ResolvedDisk::Lost(_) = self.0.heads.resolve_disk(Class::Control.into(), key, disk_id).await? {
+                    return Ok(true);
+                }
             }
-            for link in head.parent.iter().chain(&head.shortcut) {
-                self.0.heads.resolve_head(requester, &link.key).await?;
-            }
-            Ok(())
+            Ok(false)
         };
-        match resolve_links.await {
+        match has_lost_link.await {
             Err(EngineError::Damaged(_)) => Ok(true),
-            result => result.map(|()| false),
+            result => result,
         }
     }
 }

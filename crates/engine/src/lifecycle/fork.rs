@@ -1,7 +1,7 @@
 //! Forks: disks that start from another disk's snapshot and share its packs.
 //!
-//! A fork takes four round trips. It reserves its name while it reads the parent, creates its pin, confirms that the
-//! snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
+//! A fork takes five round trips. It checks that no index has its key while it reads the parent, reserves that key, creates
+//! its pin, confirms that the snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
 //! other. The head precedes the pin, so GC never has to conclude anything from an absent head.
 
 mod inherited_snapshots;
@@ -390,14 +390,32 @@ impl ForkCreation {
         }
     }
 
+    /// Returns the source as it is now. The current content has the `snapshot_id` 0.
+    async fn read_parent_link(&self) -> Result<Parent> {
+        let ForkSpecification { parent_name, snapshot_name, .. } = &self.specification;
+        let StoredHead { key, head, .. } =
+            self.manager.read_snapshot_source(parent_name, snapshot_name.as_ref()).await?;
+        let snapshot = snapshot_name.as_ref().map(|name| get_snapshot(parent_name, &head, name)).transpose()?;
+        Ok(Parent { key, disk_id: head.id, snapshot_id: snapshot.map_or(0.into(), |snapshot| snapshot.id) })
+    }
+
     /// Returns the fork if the same request has created it, and `error` says that its source cannot be forked any more.
     /// Otherwise fails with `error`.
     async fn find_earlier_fork(&self, error: EngineError) -> Result<Fork> {
         let ForkSpecification { name, parent_name, snapshot_name, .. } = &self.specification;
         let (heads, requester) = (&self.manager.heads, Class::Control.into());
         let parent_id = match error {
-            EngineError::NotFound(_) | EngineError::QuotaExceeded(_) => None,
-            EngineError::UnflushedWrites { .. } => Some(heads.read_live_head(requester, parent_name).await?.head.id),
+            EngineError::NotFound(_) => None,
+            EngineError::QuotaExceeded(_) => match self.read_parent_link().await {
+                Ok(parent) => {
+                    let stored = heads.read_newest_head(requester, name).await?;
+                    let stored = stored.filter(|stored| stored.head.state == DiskState::Live).ok_or(error)?;
+                    return self.accept_existing_disk(stored, &parent);
+                }
+                Err(EngineError::NotFound(_)) => None,
+                Err(error) => return Err(error),
+            },
+            EngineError::UnflushedWrites { .. } => Some(self.read_parent_link().await?.disk_id),
             _ => return Err(error),
         };
         let is_same_fork = |StoredHead { head, .. }: &StoredHead| {

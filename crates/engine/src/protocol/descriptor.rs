@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wakedisk_format::{
-    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, LaneGroup, LogDescriptor, LogState,
+    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, Invariants, LaneGroup, LogDescriptor, LogState,
     RecoveryOutcome, ServerGroup,
 };
 
@@ -33,15 +33,10 @@ pub(crate) struct HostStatus {
 }
 
 /// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
-///
-/// # Panics
-///
-/// If the protocol does not allow that change.
-pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: u64) {
+pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: u64) -> Result<(), Violation> {
     (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
-    if let Err(violation) = check_transition(old, new) {
-        panic!("illegal descriptor transition ({violation}) from {old:?} to {new:?}");
-    }
+    check_transition(old, new)?;
+    check_rule(new.check_invariants().is_ok(), "the new version satisfies the invariants of its format")
 }
 
 /// Rule `WaitForLeaseExpiry`: recoverers learn `lease_duration` from the descriptor, so it is rounded up.

@@ -10,8 +10,8 @@ use wakedisk_format::{
     Successor,
 };
 
-pub(crate) use super::head_check::may_be_reattached;
-use super::head_check::{check_transition, is_interrupted_while_quiesced};
+use super::head_check::is_interrupted_while_quiesced;
+pub(crate) use super::head_check::{check_transition, may_be_reattached};
 
 /// The random values that tell one opening of a disk from every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,10 +27,6 @@ impl From<&Head> for Attachment {
 }
 
 /// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
-///
-/// # Panics
-///
-/// If the protocol does not allow that change.
 pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
     if new.generation != old.generation {
@@ -53,9 +49,13 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
             snapshot.content_id = Some(content_id);
         }
     }
-    if let Err(violation) = check_transition(old, new) {
-        panic!("illegal head transition ({violation}) from {old:?} to {new:?}");
-    }
+}
+
+/// Returns whether `current` precedes `own`, the last version that its holder has written, in a way that no takeover repairs.
+pub(crate) fn is_rolled_back(own: &Head, current: &Head) -> bool {
+    (current.id, current.state) == (own.id, DiskState::Live)
+        && current.swap_count < own.swap_count
+        && (current.epoch < own.epoch || current.size < own.size)
 }
 
 /// Returns `None` if `old` has no holder, or if that one continues in `new`, perhaps with another log or process.
@@ -224,6 +224,7 @@ pub(crate) fn can_repeat_checkpoint(own: &Head, current: &Head, generation: u64)
     check_reattachment(current, own.into()) == Reattachment::Allowed
         && (current.state, &current.holder, current.epoch) == (DiskState::Live, &None, own.epoch)
         && current.generation <= generation
+        && !is_rolled_back(own, current)
 }
 
 /// Rules `OpenOnlyAfterRecovery` (the head is released) and `RebaseOnReattach` (its manifest is kept, unless
@@ -321,6 +322,8 @@ pub(crate) fn recover_disk(
     replacement_id: Option<AttachmentId>,
 ) {
     assert!(is_held_by(head, log_id), "disk {} is not held by log {log_id}", head.id);
+    // Only an earlier version of the head, which an operator has restored, has the flag and later records.
+    head.is_quiesced &= generation == head.generation;
     (head.holder, head.generation, head.manifest) = (None, generation, manifest);
     head.attachment_id = replacement_id.unwrap_or(head.attachment_id);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wakedisk_format::{DiskState, Head, PackPosition, Reservation, Snapshot};
+use wakedisk_format::{DiskState, Head, Invariants, PackPosition, Reservation, Snapshot};
 
 use super::{Violation, check_rule};
 
@@ -18,6 +18,11 @@ pub(super) fn is_interrupted_while_quiesced(head: &Head) -> bool {
 
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
+    check_changes(old, new)?;
+    check_rule(new.check_invariants().is_ok(), "the new version satisfies the invariants of its format")
+}
+
+fn check_changes(old: &Head, new: &Head) -> Result<(), Violation> {
     if old.get_undelete_source().is_some() && new.state != DiskState::Live {
         return check_rule(new.is_final_tombstone() && new.id != old.id, "CancelWithNewId");
     }

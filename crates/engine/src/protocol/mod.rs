@@ -1,8 +1,9 @@
 //! Every change of a head or a descriptor, and the lease, without I/O, clocks or randomness.
 //!
 //! No other module assigns a field of a head or a descriptor. Each transition cites the `Rule` variants of
-//! `wakedisk-model` that it implements, and asserts its preconditions. Independently of them, `check_transition` tests
-//! each pair of versions before it is swapped.
+//! `wakedisk-model` that it implements, and asserts the preconditions that its caller has checked on the same version.
+//! Independently of them, `check_transition` tests each pair of versions before it is swapped. A stored version can make
+//! that fail, so a violation refuses the swap, and does not panic.
 
 pub(crate) mod descriptor;
 pub(crate) mod head;
@@ -12,12 +13,27 @@ pub(crate) mod quota;
 pub(crate) mod snapshot_pages;
 pub(crate) mod soft_deletion;
 
+use std::fmt::Debug;
+
+use wakedisk_store::Environment;
+
 pub(crate) use self::lease::{Lease, compute_lease_expiry, shorten_lease_wait};
+use crate::error::EngineError;
 
 /// The rule or invariant that a transition breaks.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Violation(&'static str);
+
+impl Violation {
+    /// Returns the error for the refused swap of the object at `key` from `old` to `new`.
+    pub fn report<T: Debug>(self, environment: &dyn Environment, key: &str, old: &T, new: &T) -> EngineError {
+        environment.report_violation(&format!("illegal transition of {key} ({self}) from {old:?} to {new:?}"));
+        let cause =
+            format!("its next version would break the rule \"{self}\"; an earlier version may have been restored");
+        EngineError::from_damaged_object(key, cause)
+    }
+}
 
 fn check_rule(is_satisfied: bool, rule: &'static str) -> Result<(), Violation> {
     if is_satisfied { Ok(()) } else { Err(Violation(rule)) }

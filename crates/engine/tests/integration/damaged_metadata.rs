@@ -580,6 +580,7 @@ async fn collection_keeps_the_pin_of_a_fork_whose_head_is_lost() {
             let head = cluster.store.get_object(key);
             cluster.store.set_object(key, None);
             if is_name_reused {
+                cluster.remove_index_entries("fork");
                 host.engine.create_disk(&parse_name("fork"), 1 << 20).await.unwrap();
             }
             if evidence != "successor" {
@@ -751,9 +752,9 @@ async fn search_for_an_ancestor_is_shared_and_keeps_to_the_gc_rate() {
     futures::future::try_join_all(unrelated_names.iter().map(|name| host.engine.create_disk(name, 1 << 20)))
         .await
         .unwrap();
-    // The purge is refused while the forks have heads.
-    let fork_keys = fork_names.map(|name| format!("heads/{name}/00000000"));
-    let fork_heads = fork_keys.each_ref().map(|key| cluster.store.get_object(key));
+    // The purge is refused while the forks have heads or pins.
+    let fork_keys = [cluster.store.list_keys("heads/fork-"), cluster.store.list_keys("pins/")].concat();
+    let fork_heads = Vec::from_iter(fork_keys.iter().map(|key| cluster.store.get_object(key)));
     fork_keys.iter().for_each(|key| cluster.store.set_object(key, None));
     flip_bit(&cluster, "heads/base/00000000");
     host.engine.purge_damaged_heads(&parse_name("base")).await.unwrap();

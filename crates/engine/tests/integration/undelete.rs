@@ -421,6 +421,7 @@ async fn purge_by_id_keeps_another_disk_that_has_taken_the_key_of_a_lost_head() 
     let replace_head = async {
         swap.wait_until_reached().await;
         cluster.store.set_object(HEAD_KEY, None);
+        cluster.remove_index_entries("disk");
         let image = other.create_filled_disk("disk", 5).await;
         soft_delete_disk(&other, "disk").await;
         swap.open();
@@ -443,6 +444,7 @@ async fn request_by_id_does_not_accept_another_disk_at_the_key_of_a_lost_head() 
         let replace_head = async {
             swap.wait_until_reached().await;
             cluster.store.set_object(HEAD_KEY, None);
+            cluster.remove_index_entries("disk");
             other.create_filled_disk("disk", 5).await;
             match is_purge {
                 true => other.engine.purge_disk(&name, None).await.unwrap(),

@@ -200,6 +200,9 @@ impl Checkpointer {
         let mut recovered_log = None;
         let attachment = Attachment::from(&self.stored.head);
         loop {
+            if protocol::head::is_rolled_back(&self.stored.head, &current.head) {
+                return Err(EngineError::from_outdated_head(self.disk.name(), self.disk.state.lock().log.id));
+            }
             match protocol::head::check_reattachment(&current.head, attachment) {
                 Reattachment::Allowed => {}
                 Reattachment::AlreadySlept => {

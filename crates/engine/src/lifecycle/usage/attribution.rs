@@ -69,7 +69,6 @@ impl Attribution<'_> {
     async fn read_fork_state(&self, pin: PinId) -> Result<Option<DiskState>> {
         let Some((body, _)) = self.pins.read_pin(pin).await? else { return Ok(None) };
         let Some(key) = body.get_fork_key() else { return Ok(None) };
-        let fork = self.heads.resolve_head(self.requester, key).await?.head;
-        Ok((fork.id == pin.owner_id).then_some(fork.state))
+        Ok(self.heads.resolve_disk(self.requester, key, pin.owner_id).await?.into_head().map(|fork| fork.head.state))
     }
 }

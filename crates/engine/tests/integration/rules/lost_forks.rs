@@ -33,6 +33,7 @@ async fn assert_restorable(cluster: &Cluster, expected_image: &Image, is_name_re
     let pin_key = cluster.store.list_keys("pins/").remove(0);
     cluster.store.set_object(FORK_HEAD_KEY, None);
     if is_name_reused {
+        cluster.remove_index_entries("fork");
         host.engine.create_disk(&parse_name("fork"), DISK_SIZE).await.unwrap();
     }
     host.delete_disk("parent").await;

@@ -64,10 +64,15 @@ async fn head_that_was_missing_during_a_discard_is_damaged() {
         let (scenario, watcher) = start_scenario().await;
         let backup = lose_log(&scenario, &[]).await;
         let (head, name) = (remove_head(&scenario), parse_name("disk"));
+        // With its entry, the head is known to be lost, and keeps its records.
+        let [entry_key] = scenario.cluster.store.list_keys("live/disk/").try_into().unwrap();
+        let entry = scenario.cluster.store.get_object(&entry_key);
+        scenario.cluster.remove_index_entries("disk");
         sleep_seconds(30).await;
         watcher.engine.accept_checkpoint(&parse_name("other"), true).await.unwrap().1.unwrap();
         sleep_seconds(60).await;
         assert_eq!(count_commits(&scenario), 0);
+        scenario.cluster.store.set_object(&entry_key, entry);
         scenario.cluster.store.set_object(HEAD_KEY, head);
         if is_log_restored {
             restore_zones(&scenario, &backup, 0..2);

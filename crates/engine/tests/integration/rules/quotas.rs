@@ -292,3 +292,18 @@ async fn large_account_stops_at_its_limit_and_reuses_deleted_disks() {
     sleep_seconds(2).await;
     assert_eq!(create_disks(3000..3020).await.len(), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_quota_accepts_only_the_repetition_of_the_same_fork() {
+    let [host] = start_hosts(&Cluster::default(), 2).await;
+    let [name, parent, snapshot] = ["a.fork", "a.parent", "base"].map(parse_name);
+    assert!(create_disk(&host, "a.parent").await);
+    host.create_snapshot("a.parent", "base").await;
+    host.create_fork("a.fork", "a.parent", "base").await;
+    assert!(host.engine.create_fork(&name, &parent, &snapshot).await.unwrap().already_existed);
+    host.delete_snapshot("a.parent", "base").await;
+    assert!(host.engine.create_fork(&name, &parent, &snapshot).await.unwrap().already_existed);
+    host.create_snapshot("a.parent", "base").await;
+    let result = host.engine.create_fork(&name, &parent, &snapshot).await;
+    assert!(matches!(result, Err(EngineError::AlreadyExists(_))), "result={result:?}");
+}
