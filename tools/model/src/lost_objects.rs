@@ -156,16 +156,16 @@ fn has_ancestors(bucket: &Bucket, disk: usize) -> bool {
     disk > 0 && read_head(bucket, disk - 1).is_none_or(|head| head.state != HeadState::Final)
 }
 
-/// Returns whether the fork of `disk` may be needed, and one of the objects at `first_indexes` pins it.
-fn is_pinned(bucket: &Bucket, disk: usize, first_indexes: &[usize]) -> bool {
-    disk + 1 < DISK_COUNT
-        && first_indexes.iter().any(|first_index| bucket[first_index + disk].is_some())
-        && bucket[disk + 1].is_none_or(Head::is_pin_needed)
-}
-
 impl LostObjectsModel {
     fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
+    }
+
+    /// Returns whether the fork of `disk` may be needed, and one of the objects at `first_indexes` pins it.
+    fn is_pinned(&self, bucket: &Bucket, disk: usize, first_indexes: &[usize]) -> bool {
+        disk + 1 < DISK_COUNT
+            && first_indexes.iter().any(|first_index| bucket[first_index + disk].is_some())
+            && bucket[disk + 1].is_none_or(|fork| fork.is_pin_needed() || self.has_unknown_fork(bucket, disk + 1, fork))
     }
 
     /// Returns whether the fork of the tombstone of `disk` needs it for more than the packs that a listing shows.
@@ -189,7 +189,7 @@ impl LostObjectsModel {
     fn has_unknown_fork(&self, bucket: &Bucket, disk: usize, head: Head) -> bool {
         self.has_rule(Rule::CheckForksOfHead)
             && head.snapshot.is_none()
-            && is_pinned(bucket, disk, &[FIRST_PIN_COPY])
+            && self.is_pinned(bucket, disk, &[FIRST_PIN_COPY])
             && (head.state == HeadState::Live || self.is_needed_by_fork(bucket, disk))
     }
 
@@ -203,7 +203,7 @@ impl LostObjectsModel {
 
     fn collect_disk(&self, bucket: &mut Bucket, index: usize) -> Option<()> {
         let (disk, mut head) = (get_disk(index), bucket[index].filter(|head| head.state != HeadState::Moved)?);
-        let is_pinned = is_pinned(bucket, disk, &[FIRST_PIN, FIRST_PIN_COPY]);
+        let is_pinned = self.is_pinned(bucket, disk, &[FIRST_PIN, FIRST_PIN_COPY]);
         let has_pack = disk == 0 && bucket[PACK].is_some();
         if head.state == HeadState::Creating {
             head.state = HeadState::Cancelled;
@@ -217,9 +217,10 @@ impl LostObjectsModel {
             return None;
         } else {
             let first_index = if disk == 0 { index } else { resolve_disk(bucket, 0) };
-            if disk == 0 && self.has_other_head(bucket, index) {
-                return None;
-            } else if self.is_pack_owned(bucket, disk) {
+            if self.is_pack_owned(bucket, disk) {
+                if self.has_other_head(bucket, first_index) {
+                    return None;
+                }
                 bucket[PACK].take_if(|_| !head.has_root());
                 if disk > SHORTCUT_DISK {
                     for index in [SHORTCUT_DISK, first_index] {
