@@ -60,7 +60,7 @@ pub struct TenantCreation {
 pub struct TenantPage {
     /// In order of name.
     pub tenants: Vec<Tenant>,
-    /// The tenants whose records in the key store fail verification.
+    /// The tenants whose records in the key store are missing or outdated, or fail verification.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreadable_names: Vec<String>,
     /// The `after` parameter of the next page, or null on the last page.
@@ -96,6 +96,22 @@ pub struct RewrapReport {
     pub master_key_id: String,
     /// The tenants that had another one.
     pub rewrapped_count: u64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AdoptKeyStoreRequest {
+    /// The `--store` of the cluster that owns the key store, if that is another. It loses the right to change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AdoptionReport {
+    /// The only copy of the key store that commands write from now on.
+    pub key_store: String,
+    /// The main bucket of the only cluster that may write it.
+    pub store: String,
 }
 
 impl Client {
@@ -145,5 +161,9 @@ impl Client {
 
     pub async fn rewrap_tenants(&self) -> Result<RewrapReport, ApiError> {
         self.send_request(self.build_request(Method::POST, "/v1/master-key/rewrap")).await
+    }
+
+    pub async fn adopt_key_store(&self, request: &AdoptKeyStoreRequest) -> Result<AdoptionReport, ApiError> {
+        self.send_request(self.build_request(Method::POST, "/v1/key-store/adopt").json(request)).await
     }
 }

@@ -45,7 +45,7 @@ use crate::quota::{QuotaServices, Quotas};
 use crate::takeover::{
     BindingError, Goal, Peer, PeerBinding, Peers, Recoverer, Recoveries, TakeoverRequest, run_watcher,
 };
-use crate::tenants::{KeyProvider, KeyStore, KeyStoreAccess, TenantAdmin};
+use crate::tenants::{BoundStores, KeyProvider, KeyStoreAccess, TenantAdmin};
 use crate::util::memory::MemoryBudget;
 use crate::util::request_scope::{check_request_scope, get_remaining_request_time};
 use crate::util::supervisor::Supervisor;
@@ -159,9 +159,9 @@ impl Engine {
         });
         let log_servers = LogServers::new(log_server_connector);
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
-        let key_store = OptionFuture::from(key_store.map(|access| {
-            Box::pin(KeyStore::open(access, store.clone(), environment.clone(), config.key_store_start_timeout))
-        }));
+        let key_store = OptionFuture::from(
+            key_store.map(|access| Box::pin(BoundStores::open(access, store.clone(), environment.clone(), &config))),
+        );
         let (key_store, has_server_marker, ..) = futures::try_join!(
             async { key_store.await.transpose() },
             async { Ok(!config.log_servers.is_empty() && descriptors.has_log_server_marker().await) },
@@ -174,11 +174,10 @@ impl Engine {
 
         let reader =
             PackReader { store: store.clone(), hedges, memory: memory.clone(), environment: environment.clone() };
-        let keys = KeyProvider::new(key_store, store.clone());
+        let keys = KeyProvider::new(key_store);
         let tenants = TenantAdmin {
             config: config.clone(),
             environment: environment.clone(),
-            store: store.clone(),
             gate: gate.clone(),
             keys: keys.clone(),
             listed_tenants: Mutex::default(),

@@ -39,12 +39,14 @@ pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
 pub use quota::{Quotas, find_accounts};
 pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
-pub use tenants::{DiskKeys, KeyProvider, KeyStoreAccess, RewrapReport, TenantAdmin, TenantInfo, TenantPage};
+pub use tenants::{
+    AdoptionReport, DiskKeys, KeyProvider, KeyStoreAccess, RewrapReport, TenantAdmin, TenantInfo, TenantPage,
+};
 pub use util::precondition::{DiskVersion, Precondition};
 pub use util::request_scope::{RequestScope, TenantScope};
 pub use util::tenant_scope::check_tenant;
 pub use wakedisk_format::{
     Account, AttachmentId, BucketId, Claim, ClusterId, Codec, DiskId, DiskKey, DiskName, KEY_SIZE, KeyBytes, KeyId,
     LOG_STORE_COUNT, Labels, LastHolder, LogId, LogStoreAddress, MAX_DISK_SIZE, QuotaAmount, ReleaseReason,
-    SERVER_GROUP_SIZES, SecretKey, SnapshotName, TenantName, TenantState, is_replica_name,
+    SERVER_GROUP_SIZES, SecretKey, SnapshotName, StoreAddresses, TenantName, TenantState, is_replica_name,
 };

@@ -53,6 +53,8 @@ impl Invariants for crate::QuotaLedger {}
 impl Invariants for crate::PurgeNotice {}
 impl Invariants for Marker {}
 impl Invariants for KeyStoreBinding {}
+impl Invariants for crate::KeyStoreOwner {}
+impl Invariants for crate::TenantMarker {}
 impl Invariants for MasterKeyRecord {}
 impl Invariants for GroupMarker {}
 impl Invariants for RunUsage {}

@@ -78,8 +78,8 @@ pub use snapshot_pages::{
     hash_snapshot_name,
 };
 pub use tenant::{
-    KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, MasterKeyRecord, TENANTS_PREFIX, TenantRecord,
-    TenantState, format_tenant_key, parse_tenant_key,
+    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, KeyStoreOwner, MASTER_KEY_RECORD_KEY, MasterKeyRecord,
+    StoreAddresses, TENANTS_PREFIX, TenantMarker, TenantRecord, TenantState, format_tenant_key, parse_tenant_key,
 };
 pub use wakedisk_block::BLOCK_SIZE;
 

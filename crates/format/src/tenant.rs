@@ -5,9 +5,12 @@ use std::sync::Arc;
 use zeroize::Zeroizing;
 
 use crate::section::{Envelope, decode_section_with_key};
-use crate::{Codec, FINALIZED_VERSION, FormatError, KeyId, SecretKey, SectionCipher, TenantName, get_section_key_id};
+use crate::{
+    ClusterId, Codec, FINALIZED_VERSION, FormatError, KeyId, SecretKey, SectionCipher, TenantName, get_section_key_id,
+};
 
 pub const MASTER_KEY_RECORD_KEY: &str = "master-key";
+pub const KEY_STORE_OWNER_KEY: &str = "owner";
 /// In the main bucket.
 pub const KEY_STORE_BINDING_KEY: &str = "cluster/key-store";
 /// Of the records in the key store, and of their markers in the main bucket.
@@ -21,13 +24,72 @@ pub fn parse_tenant_key(key: &str) -> Option<TenantName> {
     key.strip_prefix(TENANTS_PREFIX)?.parse().ok()
 }
 
+/// Where a host reaches the main bucket and the key store. A copy of a bucket differs from it in nothing else.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct StoreAddresses {
+    pub store_url: String,
+    /// Empty for the default endpoint.
+    pub store_endpoint: String,
+    pub key_store_url: String,
+    pub key_store_endpoint: String,
+}
+
 /// Names the key store of a cluster.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct KeyStoreBinding {
+    /// Makes each body and therefore each ETag unique.
+    pub nonce: u64,
     /// That of its [`MasterKeyRecord`].
     pub store_id: u64,
-    /// Where it was at the time of the binding. It may have moved since.
+    /// The URL of the only copy that commands write.
     pub url: String,
+    /// Those of a host that has that copy. Absent if release 0.5.0 has written the binding.
+    pub addresses: Option<StoreAddresses>,
+    /// Those of a host that has started with another copy. No command writes any copy while it is set.
+    pub destination: Option<StoreAddresses>,
+    /// The copy at `destination` has every key that the markers record.
+    pub is_destination_complete: bool,
+}
+
+/// Names the only cluster that may change a key store.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct KeyStoreOwner {
+    /// Makes each body and therefore each ETag unique.
+    pub nonce: u64,
+    pub cluster_id: ClusterId,
+    pub addresses: StoreAddresses,
+    /// False if the cluster has claimed a key store of release 0.5.0, which other clusters may use too.
+    pub is_confirmed: bool,
+}
+
+/// What the main bucket records about a tenant. The default, which release 0.5.0 writes, proves only its existence.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct TenantMarker {
+    /// Makes each body and therefore each ETag unique.
+    pub nonce: u64,
+    /// The tenant's creation has not finished, so nothing uses its key.
+    pub is_pending: bool,
+    /// Absent while the marker records no key.
+    pub id: Option<KeyId>,
+    /// The position and id of the newest key that may have encrypted data. Keys are random and only appended, so a
+    /// record that has this key has all earlier ones.
+    pub key_index: u32,
+    pub key_id: Option<KeyId>,
+    /// Rises with each command that sets the state.
+    pub revision: u64,
+    /// As in [`TenantRecord`].
+    pub disabled_at: Option<u64>,
+    pub is_destroyed: bool,
+}
+
+impl TenantMarker {
+    pub fn get_state(&self) -> TenantState {
+        match (self.is_destroyed, self.disabled_at) {
+            (true, _) => TenantState::Destroyed,
+            (false, Some(_)) => TenantState::Disabled,
+            (false, None) => TenantState::Enabled,
+        }
+    }
 }
 
 /// Names the master keys of a key store.
@@ -41,9 +103,12 @@ pub struct MasterKeyRecord {
     pub key_id: KeyId,
     /// Those that still wrap some records, during a rewrap.
     pub previous_key_ids: Vec<KeyId>,
+    /// Random, and new whenever `key_id` changes. Absent before the first rewrap, and after one of release 0.5.0.
+    pub rewrap_id: Option<u64>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// In ascending order of restriction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TenantState {
     Enabled,
     Disabled,
@@ -70,6 +135,10 @@ pub struct TenantRecord {
     pub active_key_index: u32,
     /// An encrypted section with the data keys, oldest first.
     pub wrapped_keys: Vec<u8>,
+    /// The [`TenantMarker::revision`] whose state it has. An edit by release 0.5.0 removes it.
+    pub revision: Option<u64>,
+    /// That of the [`MasterKeyRecord`] for which it was last rewrapped.
+    pub rewrap_id: Option<u64>,
 }
 
 impl TenantRecord {

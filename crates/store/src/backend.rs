@@ -130,6 +130,11 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Overwrites the scratch object `key`, and returns whether the store has kept its previous version.
+    async fn test_versioning(&self, _key: &str) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Ends the discovery of proofs: from now on, responses must have those that the store has given so far.
     fn freeze_proofs(&self) {}
 

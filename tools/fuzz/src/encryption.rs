@@ -79,6 +79,8 @@ fn check_tenant_record(input: &[u8]) -> bool {
         source_id: Some(KeyId(7)),
         active_key_index: 0,
         wrapped_keys: Vec::new(),
+        revision: None,
+        rewrap_id: None,
     };
     genuine.wrap_keys(&name, &[data_key], &create_cipher());
     let key = format_tenant_key(&name);
@@ -98,8 +100,19 @@ fn check_object<T: StoredObject + PartialEq + std::fmt::Debug>(key: &str, genuin
 }
 
 fn check_master_key_record(input: &[u8]) -> bool {
-    let record = MasterKeyRecord { nonce: 1, store_id: 4, key_id: KeyId(2), previous_key_ids: vec![KeyId(3)] };
-    check_object(KEY_STORE_BINDING_KEY, &KeyStoreBinding { store_id: 4, url: "s3://keys".to_owned() }, input);
+    let record =
+        MasterKeyRecord { nonce: 1, store_id: 4, key_id: KeyId(2), previous_key_ids: vec![KeyId(3)], rewrap_id: None };
+    let addresses = StoreAddresses { key_store_url: "s3://keys".to_owned(), ..StoreAddresses::default() };
+    let (url, destination) = (addresses.key_store_url.clone(), Some(addresses.clone()));
+    check_object(
+        KEY_STORE_BINDING_KEY,
+        &KeyStoreBinding { store_id: 4, url, destination, ..Default::default() },
+        input,
+    );
+    let owner = KeyStoreOwner { nonce: 1, cluster_id: 5.into(), addresses, is_confirmed: true };
+    check_object(KEY_STORE_OWNER_KEY, &owner, input);
+    let marker = TenantMarker { nonce: 1, id: Some(KeyId(2)), key_id: Some(KeyId(3)), ..Default::default() };
+    check_object("tenants/acme", &marker, input);
     check_object(MASTER_KEY_RECORD_KEY, &record, input)
 }
 

@@ -383,6 +383,16 @@ fn maps_each_rule_of_key_store_to_an_engine_test() {
         CreateOnlyWithoutMarker: "tenants::commands::lost_record_is_neither_created_again_nor_skipped_by_a_rewrap",
         RewrapAfterWrite: "tenants::commands::creation_that_a_rewrap_overtakes_ends_with_the_new_master_key",
         BindKeyStore: "tenants::binding::hosts_that_start_together_use_one_key_store",
+        RecordKeyBeforeUse: "tenants::rollbacks::key_that_the_previous_release_has_activated_is_recorded_before_its_use",
+        RefuseOutdatedRecord: "tenants::rollbacks::outdated_record_is_neither_used_nor_rotated_nor_rewrapped",
+        FencePendingCreation: "tenants::late_writes::creation_whose_marker_lands_after_a_rewrap_has_the_new_master_key",
+        ReadMasterKeyAfterRecord: "tenants::late_writes::slow_rewrap_does_not_bring_back_a_master_key_that_a_later_one_has_retired",
+        CheckMarkerAfterRewrap: "tenants::rollbacks::rewrap_fails_if_its_swap_lands_on_a_record_that_was_rolled_back",
+        AlwaysWriteNonce: "tenants::late_writes::failed_change_of_state_does_not_land_after_its_reversal",
+        MarkerDecidesState: "tenants::rollbacks::rollback_of_the_record_undoes_no_change_of_state",
+        WriteOnlyBoundCopy: "tenants::moves::move_of_the_key_store_loses_no_key_and_undoes_no_destruction",
+        FenceMarkersBeforeMove: "tenants::moves::command_that_a_move_overtakes_records_no_key",
+        WriteOnlyAsOwner: "tenants::moves::other_cluster_changes_a_key_store_only_after_it_has_named_the_owner",
     }
 }
 

@@ -12,8 +12,9 @@ use tokio::time::{Instant, sleep};
 use wakedisk_api::{ApiError, Client, ErrorKind};
 use wakedisk_engine::{DiskName, Engine, EngineError, KeyStoreAccess, WakeMode};
 use wakedisk_format::{
-    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, Marker, MasterKeyRecord, SecretKey,
-    SectionCipher, TenantName, TenantRecord, TenantState, decode_object, encode_object, format_tenant_key,
+    Head, KEY_SIZE, KEY_STORE_BINDING_KEY, KeyStoreBinding, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey,
+    SectionCipher, StoreAddresses, TenantMarker, TenantName, TenantRecord, TenantState, decode_object, encode_object,
+    format_tenant_key,
 };
 
 use crate::audit::LogConnections;
@@ -71,9 +72,16 @@ impl Tenants {
     /// Writes their markers and the key store's binding to `store`, the main bucket.
     pub fn generate(random: &Random, store: &MemoryStore) -> Self {
         let (key_store, master_key) = (MemoryStore::new(), generate_key(random));
-        let master = MasterKeyRecord { nonce: 0, store_id: 1, key_id: master_key.id(), previous_key_ids: Vec::new() };
+        let master = MasterKeyRecord {
+            nonce: 0,
+            store_id: 1,
+            key_id: master_key.id(),
+            previous_key_ids: Vec::new(),
+            rewrap_id: None,
+        };
         key_store.set_object(MASTER_KEY_RECORD_KEY, Some(encode_object(MASTER_KEY_RECORD_KEY, &master)));
-        let binding = KeyStoreBinding { store_id: master.store_id, url: KEY_STORE_URL.to_owned() };
+        let binding =
+            KeyStoreBinding { store_id: master.store_id, url: KEY_STORE_URL.to_owned(), ..Default::default() };
         store.set_object(KEY_STORE_BINDING_KEY, Some(encode_object(KEY_STORE_BINDING_KEY, &binding)));
         for name in TENANTS.map(parse_tenant) {
             let (data_key, key) = (generate_key(random), format_tenant_key(&name));
@@ -87,10 +95,13 @@ impl Tenants {
                 source_id: None,
                 active_key_index: 0,
                 wrapped_keys: Vec::new(),
+                revision: None,
+                rewrap_id: None,
             };
             record.wrap_keys(&name, &[data_key], &SectionCipher::new(master_key.clone(), random.draw_u64().into()));
             key_store.set_object(&key, Some(encode_object(&key, &record)));
-            store.set_object(&key, Some(encode_object(&key, &Marker)));
+            let marker = TenantMarker { id: Some(record.id), key_id: Some(record.id), ..Default::default() };
+            store.set_object(&key, Some(encode_object(&key, &marker)));
         }
         let (network, lost_record, has_been_disabled, key_returned_at, disk_tenants) = Default::default();
         Self { key_store, network, master_key, lost_record, has_been_disabled, key_returned_at, disk_tenants }
@@ -99,7 +110,7 @@ impl Tenants {
     pub fn create_access(&self, connection: Arc<Connection>) -> KeyStoreAccess {
         KeyStoreAccess {
             backend: connection,
-            url: KEY_STORE_URL.to_owned(),
+            addresses: StoreAddresses { key_store_url: KEY_STORE_URL.to_owned(), ..Default::default() },
             master_keys: vec![self.master_key.clone()],
         }
     }

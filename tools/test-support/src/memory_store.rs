@@ -119,6 +119,7 @@ struct Bucket {
     /// Counts the uploads if each gets its own ETag.
     upload_count: Option<u64>,
     accepts_swap_of_absent_key: bool,
+    is_versioned: bool,
 }
 
 impl Bucket {
@@ -153,6 +154,11 @@ impl MemoryStore {
         self.0.lock().accepts_swap_of_absent_key = true;
     }
 
+    /// Makes the bucket report that it keeps previous versions.
+    pub fn enable_versioning(&self) {
+        self.0.lock().is_versioned = true;
+    }
+
     /// Returns a client with a latency of 20 to 200 ms and no faults.
     pub fn connect(&self, seed: u64) -> Arc<Connection> {
         let settings =
@@ -170,6 +176,7 @@ impl MemoryStore {
     pub fn copy(&self) -> Self {
         let bucket = self.0.lock();
         Self(Arc::new(Mutex::new(Bucket {
+            is_versioned: false,
             objects: bucket.objects.clone(),
             observer: None,
             upload_count: bucket.upload_count,
@@ -343,6 +350,11 @@ impl Connection {
 
 #[async_trait]
 impl Backend for Connection {
+    async fn test_versioning(&self, key: &str) -> Result<bool, StoreError> {
+        let request = Request { method: Method::Get, key, is_conditional: false, offset: 0, body_size: 0 };
+        self.send_request(request, 0, |bucket| Ok(bucket.is_versioned)).await
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
         let offset = range.as_ref().map_or(0, |range| range.start);
         let request = Request { method: Method::Get, key, is_conditional: false, offset, body_size: 0 };

@@ -31,7 +31,7 @@ impl DataKeys {
 /// What the key store has last said about a loaded tenant.
 #[derive(Clone, Default)]
 pub(super) struct KeyStatus {
-    /// When the last answered read was sent.
+    /// When the last read was sent that has supplied every recorded key, or a revocation.
     pub read_at: Option<Instant>,
     /// Why the tenant's disks must sleep.
     pub revocation: Option<String>,
@@ -178,7 +178,7 @@ impl DiskKeys {
         Ok(DecodedFrame { data: decode_frame(location, entry, key.as_deref())?, cipher })
     }
 
-    /// Waits until the key store has answered a read of each tenant that was sent after this call.
+    /// Waits until the key store has supplied each tenant's current record, for a read that was sent after this call.
     pub(crate) async fn wait_for_refresh(&self) {
         let start = Instant::now();
         for tenant in self.get_tenants() {

@@ -6,18 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, try_join};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 use wakedisk_format::{
-    KeyId, KeyStoreBinding, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey, SectionCipher, StoredObject,
+    KeyId, MASTER_KEY_RECORD_KEY, MasterKeyRecord, SecretKey, SectionCipher, StoreAddresses, StoredObject,
     TENANTS_PREFIX, TenantName, TenantRecord, decode_object, encode_object, format_tenant_key,
 };
-use wakedisk_store::{Backend, ETag, Environment, ListPage, PutCondition, Store, StoreError, probe_store};
+use wakedisk_store::{Backend, ETag, Environment, ListPage, PutCondition, StoreError, probe_store};
 
-use super::binding::BindingStore;
 use crate::error::{EngineError, Result};
 use crate::util::request_scope::check_request_scope;
 
@@ -29,15 +28,14 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct KeyStoreAccess {
     pub backend: Arc<dyn Backend>,
-    /// That of `backend`. It tells a lost key store from a wrong setting, and does not identify one.
-    pub url: String,
-    /// Not empty. The first is the one that a rewrap, or a new key store, selects.
+    /// Those of `backend` and of the main bucket.
+    pub addresses: StoreAddresses,
+    /// The first is the one that a rewrap, or a new key store, selects. Empty if their source fails at a restart.
     pub master_keys: Vec<Arc<SecretKey>>,
 }
 
 pub(crate) struct KeyStore {
     backend: Arc<dyn Backend>,
-    bindings: BindingStore,
     environment: Arc<dyn Environment>,
     master_keys: Mutex<Vec<Arc<SecretKey>>>,
     /// Set once the store has passed the check of conditional writes. One that ignored them could lose keys.
@@ -88,72 +86,17 @@ fn check_master_keys(record: &MasterKeyRecord, master_keys: &[Arc<SecretKey>]) -
 }
 
 impl KeyStore {
-    pub async fn open(
-        access: KeyStoreAccess,
-        main_store: Arc<Store>,
-        environment: Arc<dyn Environment>,
-        start_timeout: Duration,
-    ) -> Result<Arc<Self>> {
-        let KeyStoreAccess { backend, url, master_keys } = access;
-        let bindings = BindingStore::new(main_store, url);
-        let store =
-            Self { backend, bindings, environment, master_keys: master_keys.into(), is_probed: OnceCell::new() };
-        store.check_at_start(start_timeout).await.map(|()| Arc::new(store))
+    pub fn new(backend: Arc<dyn Backend>, master_keys: Vec<Arc<SecretKey>>, environment: Arc<dyn Environment>) -> Self {
+        Self { backend, environment, master_keys: master_keys.into(), is_probed: OnceCell::new() }
     }
 
-    /// Fails only for a wrong setting: a master key, or the URL of another key store. A failure or the loss of the key store
-    /// must not keep other disks' guests from resuming, and every use of a setting that it hides is refused.
-    async fn check_at_start(&self, timeout: Duration) -> Result<()> {
-        let (binding, record) = match try_join!(self.bindings.read_binding(), self.read_master_record(timeout)) {
-            Ok((Some(binding), Some(record))) => (binding, Some(record)),
-            Ok(_) => match self.initialize_store().await {
-                Err(error @ EngineError::Store(_)) => {
-                    tracing::info!(%error, "this host cannot initialize the key store");
-                    return Ok(());
-                }
-                result => result?,
-            },
-            Err(error) => {
-                tracing::error!(%error, "the key store and the master key are unverified");
-                return Ok(());
-            }
-        };
-        match self.bindings.verify_record(&binding, record) {
-            Err(error) if self.bindings.has_same_url(&binding) => {
-                tracing::error!(%error, "the key store is lost");
-                Ok(())
-            }
-            record => check_master_keys(&record?, &self.master_keys.lock()),
-        }
+    pub(super) async fn read_master_record(&self, timeout: Duration) -> Result<Option<MasterKeyRecord>> {
+        self.read_value(MASTER_KEY_RECORD_KEY, timeout).await
     }
 
-    /// Returns the cluster's binding, and the record that this host's key store had after that was written. Rule
-    /// `BindKeyStore`: it creates a record only in a cluster without a binding.
-    async fn initialize_store(&self) -> Result<(KeyStoreBinding, Option<MasterKeyRecord>)> {
-        if let Some(binding) = self.bindings.read_binding().await? {
-            return Ok((binding, self.read_master_record(COMMAND_TIMEOUT).await?));
-        }
-        let (nonce, key_id) = (self.environment.generate_random(), self.list_master_key_ids()[0]);
-        let first = MasterKeyRecord { nonce, store_id: nonce, key_id, previous_key_ids: Vec::new() };
-        let record = self.update_object(MASTER_KEY_RECORD_KEY, |old| Ok(old.unwrap_or_else(|| first.clone()))).await?;
-        check_master_keys(&record, &self.master_keys.lock())?;
-        Ok((self.bindings.create_binding(&record).await?, Some(record)))
-    }
-
-    /// Fails if the cluster is bound to another key store. Sends no request after a success with a binding.
-    pub(super) async fn verify_binding(&self, timeout: Duration) -> Result<()> {
-        if self.bindings.is_verified() {
-            return Ok(());
-        }
-        let describe_timeout = |_| EngineError::Store(format!("the main bucket has not answered within {timeout:?}"));
-        match tokio::time::timeout(timeout, self.bindings.read_binding()).await.map_err(describe_timeout)?? {
-            Some(binding) => self.bindings.verify_record(&binding, self.read_master_record(timeout).await?).map(drop),
-            None => Ok(()),
-        }
-    }
-
-    async fn read_master_record(&self, timeout: Duration) -> Result<Option<MasterKeyRecord>> {
-        Ok(self.read_object(MASTER_KEY_RECORD_KEY, timeout).await?.map(|(record, _)| record))
+    /// Fails unless this host has every master key that `record` names.
+    pub(super) fn check_master_keys(&self, record: &MasterKeyRecord) -> Result<()> {
+        check_master_keys(record, &self.master_keys.lock())
     }
 
     /// Keeps the previous keys unless the key store shows that `master_keys` suffice.
@@ -174,11 +117,9 @@ impl KeyStore {
         key.ok_or_else(|| EngineError::KeyUnavailable(format!("this host lacks the master key with id {id}")))
     }
 
-    /// Returns the master keys' record, once the cluster is bound to it and this host has all of them.
-    pub(super) async fn ensure_master_key_record(&self) -> Result<MasterKeyRecord> {
-        let (binding, record) = self.initialize_store().await?;
-        let record = self.bindings.verify_record(&binding, record)?;
-        check_master_keys(&record, &self.master_keys.lock()).map(|()| record)
+    pub(super) fn get_first_master_key_id(&self) -> Result<KeyId> {
+        let id = self.list_master_key_ids().first().copied();
+        id.ok_or_else(|| EngineError::KeyUnavailable("this host has not loaded a master key".to_owned()))
     }
 
     /// Returns the cipher that wraps one version of one record.
@@ -208,13 +149,14 @@ impl KeyStore {
         object.map(|(bytes, etag)| Ok((decode_record(key, &bytes)?, etag))).transpose()
     }
 
-    /// Fails with [`EngineError::Store`] exactly if a store has not answered. A record may be that of another key store,
-    /// so the caller compares its id, or calls [`Self::verify_binding`].
+    /// Like [`Self::read_object`], without the ETag.
+    pub(super) async fn read_value<T: StoredObject>(&self, key: &str, timeout: Duration) -> Result<Option<T>> {
+        Ok(self.read_object(key, timeout).await?.map(|(value, _)| value))
+    }
+
+    /// Like [`Self::read_value`]. The record may be outdated, or that of another key store.
     pub(super) async fn read_tenant(&self, name: &TenantName, timeout: Duration) -> Result<Option<TenantRecord>> {
-        match self.read_object(&format_tenant_key(name), timeout).await? {
-            Some((record, _)) => Ok(Some(record)),
-            None => self.verify_binding(timeout).await.map(|()| None),
-        }
+        self.read_value(&format_tenant_key(name), timeout).await
     }
 
     pub(super) async fn list_tenant_keys(&self, after: Option<&str>, limit: usize) -> Result<ListPage> {
@@ -223,16 +165,20 @@ impl KeyStore {
             .map_err(describe_failure)
     }
 
-    /// Swaps the object at `key` until `edit` leaves it unchanged, and returns that version. `edit` must be idempotent,
-    /// and draw a new nonce for each change.
-    pub(super) async fn update_object<T>(&self, key: &str, edit: impl Fn(Option<T>) -> Result<T>) -> Result<T>
+    /// Swaps the object at `key` for the result of `edit`, unless that is equal, and returns the result. `edit` must be
+    /// idempotent, and draw a new nonce for each write. What it reads is newer than the version that the write replaces.
+    pub(super) async fn update_object<T, F>(&self, key: &str, edit: impl Fn(Option<T>) -> F) -> Result<T>
     where
         T: StoredObject + Clone + PartialEq,
+        F: Future<Output = Result<T>>,
     {
-        let (deadline, mut last_error) = (Instant::now() + COMMAND_TIMEOUT, None);
+        let (deadline, mut last_error, mut sent_values) = (Instant::now() + COMMAND_TIMEOUT, None, Vec::new());
         loop {
             let (old, etag) = self.read_object::<T>(key, COMMAND_TIMEOUT).await?.unzip();
-            let new = edit(old.clone())?;
+            if let Some(own) = old.as_ref().filter(|old| sent_values.contains(*old)) {
+                return Ok(own.clone());
+            }
+            let new = edit(old.clone()).await?;
             if old.as_ref() == Some(&new) {
                 return Ok(new);
             } else if let Some(error) = last_error.take().filter(|_| Instant::now() >= deadline) {
@@ -248,7 +194,26 @@ impl KeyStore {
                 Err(error @ StoreError::Rejected(_)) => return Err(describe_failure(error)),
                 Err(error) => last_error = Some(error),
             }
+            sent_values.push(new);
             tokio::time::sleep(self.environment.add_jitter(FIRST_RESEND_DELAY)).await;
+        }
+    }
+
+    /// Fails if the key store would keep the keys of an overwritten record in a previous version.
+    pub(super) async fn refuse_versioning(&self) -> Result<()> {
+        let test_versioning = || async {
+            let key = format!("probes/{:032x}/versioning", self.environment.generate_id::<u128>());
+            let result = self.backend.test_versioning(&key).await;
+            drop(self.backend.delete(&[key]).await);
+            result
+        };
+        match read_with_retries(COMMAND_TIMEOUT, test_versioning).await.map_err(describe_failure)? {
+            false => Ok(()),
+            true => Err(EngineError::Conflict(
+                "the key store's bucket is versioned, so previous versions would keep the keys. Copy the key store to an \
+                 unversioned bucket, run `wakedisk tenant adopt`, and delete every version in the previous bucket"
+                    .to_owned(),
+            )),
         }
     }
 

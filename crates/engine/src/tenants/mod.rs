@@ -1,14 +1,23 @@
 //! Tenants and their keys. `docs/internals/encryption.md` describes the rules.
 
 mod admin;
+mod adoption;
 mod binding;
+mod catalog;
 mod disk_keys;
+mod entry;
 mod key_store;
+mod main_objects;
+mod markers;
 mod provider;
+mod rewrap;
 
-pub use self::admin::{RewrapReport, TenantAdmin, TenantInfo, TenantPage};
+pub use self::admin::TenantAdmin;
+pub use self::adoption::AdoptionReport;
+pub(crate) use self::binding::BoundStores;
+pub use self::catalog::{TenantInfo, TenantPage};
 pub use self::disk_keys::DiskKeys;
 pub(crate) use self::disk_keys::{DecodedFrame, ExportedKeys};
-pub(crate) use self::key_store::KeyStore;
 pub use self::key_store::KeyStoreAccess;
 pub use self::provider::KeyProvider;
+pub use self::rewrap::RewrapReport;

@@ -1,20 +1,20 @@
 //! Loads tenants' keys on demand, and follows their records while they are in use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::SaturatingAs;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use wakedisk_format::{
-    BaseTenant, DiskId, DiskTenant, Head, KeyId, TenantName, TenantRecord, TenantState, format_tenant_key,
-};
-use wakedisk_store::{Class, Store};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use wakedisk_format::{BaseTenant, DiskId, DiskTenant, Head, KeyId, TenantName, TenantState};
 
-use super::disk_keys::{DiskKeys, ExportedKeys, KeyStatus, TenantKeys};
-use super::key_store::KeyStore;
+use super::binding::BoundStores;
+use super::disk_keys::{DiskKeys, ExportedKeys, TenantKeys};
+use super::entry::Entry;
 use crate::error::{EngineError, Result};
 use crate::metrics::Metric;
 
@@ -26,9 +26,12 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The polls of the tenants in use are this far apart on average, within the two limits for each tenant.
 const POLL_SPACING: Duration = Duration::from_millis(100);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1500);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
-/// Keys that nothing has used for this long are erased.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(20);
+const POLL_TICK: Duration = Duration::from_millis(250);
+/// Polls that are due together begin within this fraction of the interval. So a host notices `disable` within 30 s.
+const POLL_BURST_DIVISOR: u32 = 4;
+const FIRST_RECONCILIATION_DELAY: Duration = Duration::from_secs(5);
+const MAX_RECONCILIATION_DELAY: Duration = Duration::from_secs(3600);
 
 /// Why the keys of a disk are loaded.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,113 +42,53 @@ enum Purpose {
     Takeover,
 }
 
-struct EntryState {
-    /// When the last answered read was sent, and whether it allows new operations.
-    answer: Option<(Instant, Result<()>)>,
-    /// After an answer that allows no operation, it stays only while something else holds it.
-    keys: Option<Arc<TenantKeys>>,
-    is_shared: bool,
-    used_at: Instant,
-}
-
-impl EntryState {
-    fn is_in_use(&self) -> bool {
-        self.keys.as_ref().is_some_and(|keys| Arc::strong_count(keys) > 1)
-    }
-
-    fn drop_unusable_keys(&mut self) {
-        if !self.is_in_use() && matches!(self.answer, Some((_, Err(_)))) {
-            self.keys = None;
-        }
-    }
-}
-
-struct Entry {
-    state: Mutex<EntryState>,
-    /// Lets concurrent operations share one read, and orders the answers.
-    read_lock: tokio::sync::Mutex<()>,
-}
-
 /// A tenant that is enabled.
 struct LoadedTenant {
     keys: Arc<TenantKeys>,
-    is_shared: bool,
+    is_shared: Option<bool>,
+}
+
+impl LoadedTenant {
+    fn check_shared(&self) -> Result<bool> {
+        let error = || EngineError::Store("the key store has not answered since the hand-over".to_owned());
+        self.is_shared.ok_or_else(|| describe_load_failure(&self.keys.name, error()))
+    }
 }
 
 pub struct KeyProvider {
-    store: Option<Arc<KeyStore>>,
-    /// Has the tenants' markers.
-    main_store: Arc<Store>,
+    stores: Option<Arc<BoundStores>>,
     entries: Mutex<BTreeMap<TenantName, Arc<Entry>>>,
-}
-
-pub(super) fn describe_absent_tenant(name: &TenantName) -> String {
-    format!("tenant {name} does not exist in the key store")
 }
 
 fn describe_load_failure(name: &TenantName, error: EngineError) -> EngineError {
     EngineError::KeyUnavailable(format!("cannot load the key of tenant {name}: {error}"))
 }
 
-pub(super) fn describe_lost_record(name: &TenantName) -> EngineError {
-    let key = format_tenant_key(name);
-    EngineError::KeyUnavailable(format!(
-        "tenant {name} was created in this cluster, but the key store lacks it: restore its object {key}. If that is lost \
-         for good, delete {key} in the main bucket"
-    ))
-}
-
-pub(super) fn describe_unusable_tenant(name: &TenantName, state: TenantState) -> String {
-    match state {
-        TenantState::Destroyed => format!("tenant {name} is destroyed, so its disks can only be purged"),
-        _ => format!("tenant {name} is disabled: `wakedisk tenant enable {name}` makes its disks usable again"),
-    }
-}
-
 impl KeyProvider {
-    pub(crate) fn new(store: Option<Arc<KeyStore>>, main_store: Arc<Store>) -> Arc<Self> {
-        Arc::new(Self { store, main_store, entries: Mutex::default() })
+    pub(crate) fn new(stores: Option<Arc<BoundStores>>) -> Arc<Self> {
+        Arc::new(Self { stores, entries: Mutex::default() })
     }
 
     pub fn has_key_store(&self) -> bool {
-        self.store.is_some()
+        self.stores.is_some()
     }
 
-    pub(super) fn get_store(&self) -> Result<&KeyStore> {
-        self.store.as_deref().ok_or_else(|| EngineError::KeyUnavailable("this host has no --key-store".to_owned()))
+    pub(super) fn get_stores(&self) -> Result<&BoundStores> {
+        self.stores.as_deref().ok_or_else(|| EngineError::KeyUnavailable("this host has no --key-store".to_owned()))
     }
 
-    /// Returns the key store, unless the cluster is bound to another one.
-    pub(super) async fn get_verified_store(&self) -> Result<&KeyStore> {
-        let store = self.get_store()?;
-        store.verify_binding(LONG_TIMEOUT).await.map(|()| store)
+    /// Returns the stores, unless the cluster is bound to another key store.
+    pub(super) async fn get_verified_stores(&self) -> Result<&BoundStores> {
+        let stores = self.get_stores()?;
+        stores.verify_binding(LONG_TIMEOUT).boxed().await.map(|()| stores)
     }
 
     fn get_entry(&self, name: &TenantName) -> Arc<Entry> {
-        let create_entry = || {
-            let state = EntryState { answer: None, keys: None, is_shared: false, used_at: Instant::now() }.into();
-            Arc::new(Entry { state, read_lock: Default::default() })
-        };
-        self.entries.lock().entry(name.clone()).or_insert_with(create_entry).clone()
+        self.entries.lock().entry(name.clone()).or_insert_with(|| Arc::new(Entry::new(name.clone()))).clone()
     }
 
-    /// Reads the record of `name`, unless a read that was sent at most `max_age` ago is answered first.
-    async fn refresh_entry(&self, name: &TenantName, entry: &Entry, max_age: Duration, limit: Duration) -> Result<()> {
-        let (store, start) = (self.get_store()?, Instant::now());
-        let is_fresh = || entry.state.lock().answer.as_ref().is_some_and(|(read_at, _)| *read_at + max_age >= start);
-        if is_fresh() {
-            return Ok(());
-        }
-        let describe_timeout = |_| EngineError::Store(format!("the key store has not answered within {limit:?}"));
-        let _guard = timeout(limit, entry.read_lock.lock()).await.map_err(describe_timeout)?;
-        if !is_fresh() {
-            let read_at = Instant::now();
-            match store.read_tenant(name, limit.saturating_sub(start.elapsed())).await {
-                Err(error @ EngineError::Store(_)) => return Err(error),
-                record => apply_record(store, name, &mut entry.state.lock(), read_at, record),
-            }
-        }
-        Ok(())
+    async fn refresh_entry(&self, entry: &Entry, max_age: Duration, limit: Duration) -> Result<()> {
+        entry.refresh_answer(self.get_stores()?, max_age, limit).await
     }
 
     /// Spares the next operation the long wait for the first answer. Fails only if there is none.
@@ -154,30 +97,39 @@ impl KeyProvider {
         if entry.state.lock().keys.is_some() {
             return Ok(());
         }
-        let read = self.refresh_entry(name, &entry, MAX_RECORD_AGE, LONG_TIMEOUT).await;
+        let read = self.refresh_entry(&entry, MAX_RECORD_AGE, LONG_TIMEOUT).await;
         read.map_err(|error| describe_load_failure(name, error))
     }
 
     /// Fails with [`EngineError::NotFound`] for a tenant that the key store lacks.
-    async fn load_tenant(&self, name: &TenantName, purpose: Purpose) -> Result<LoadedTenant> {
+    async fn load_tenant(&self, name: &TenantName, known_id: Option<KeyId>, purpose: Purpose) -> Result<LoadedTenant> {
         let entry = self.get_entry(name);
-        let is_short = purpose == Purpose::Takeover || entry.state.lock().keys.is_some();
+        let is_short = {
+            let mut state = entry.state.lock();
+            state.drop_expired_keys();
+            if known_id.is_some()
+                && std::mem::replace(&mut state.known_id, known_id) != known_id
+                && state.keys.is_none()
+            {
+                state.answer = None;
+            }
+            purpose == Purpose::Takeover || state.keys.is_some()
+        };
         let read =
-            self.refresh_entry(name, &entry, MAX_RECORD_AGE, if is_short { SHORT_TIMEOUT } else { LONG_TIMEOUT }).await;
+            self.refresh_entry(&entry, MAX_RECORD_AGE, if is_short { SHORT_TIMEOUT } else { LONG_TIMEOUT }).await;
         let mut state = entry.state.lock();
         state.drop_unusable_keys();
         let answer = state.answer.as_ref().map_or(Ok(()), |(_, answer)| answer.clone());
         let Some(keys) = state.keys.clone().filter(|_| answer.is_ok() || purpose == Purpose::Takeover) else {
-            let describe = |error| describe_load_failure(name, error);
-            return Err(read.map_err(describe).and(answer).expect_err("an answer without an error has keys"));
+            let error = read.map_err(|error| describe_load_failure(name, error)).and(answer).err();
+            return Err(error.unwrap_or_else(|| describe_load_failure(name, EngineError::Expired)));
         };
-        state.used_at = Instant::now();
         Ok(LoadedTenant { keys, is_shared: state.is_shared })
     }
 
     /// Like [`Self::load_tenant`], for a tenant that a head names.
     async fn load_known_tenant(&self, name: &TenantName, id: KeyId, purpose: Purpose) -> Result<LoadedTenant> {
-        match self.load_tenant(name, purpose).await {
+        match self.load_tenant(name, Some(id), purpose).await {
             Ok(tenant) if tenant.keys.id != id => Err(EngineError::KeyUnavailable(format!(
                 "the disk belongs to the tenant {name} with id {id}, but the one in this key store has the id {}",
                 tenant.keys.id
@@ -213,8 +165,8 @@ impl KeyProvider {
 
     /// Returns whether the key store shows that the keys of `head` can never return.
     pub(crate) async fn is_tenant_destroyed(&self, head: &Head) -> bool {
-        let (Some(store), Some(tenant)) = (&self.store, &head.tenant) else { return false };
-        let record = store.read_tenant(&tenant.name, SHORT_TIMEOUT).await.ok().flatten();
+        let (Some(stores), Some(tenant)) = (&self.stores, &head.tenant) else { return false };
+        let record = stores.key_store.read_tenant(&tenant.name, SHORT_TIMEOUT).await.ok().flatten();
         record.is_some_and(|record| (record.id, record.state) == (tenant.id, TenantState::Destroyed))
     }
 
@@ -222,7 +174,7 @@ impl KeyProvider {
     /// could never be destroyed, so that takes a request.
     pub(crate) async fn inherit_tenant(&self, parent: &DiskTenant) -> Result<DiskTenant> {
         let name = &parent.name;
-        if self.load_known_tenant(name, parent.id, Purpose::Operation).await?.is_shared {
+        if self.load_known_tenant(name, parent.id, Purpose::Operation).await?.check_shared()? {
             return Err(EngineError::InvalidArgument(format!(
                 "the parent's tenant {name} is shared, so the fork needs --tenant: its owner's, or {name} for a disk that every \
                  tenant may fork"
@@ -237,15 +189,11 @@ impl KeyProvider {
         name: &TenantName,
         parent: Option<Option<&DiskTenant>>,
     ) -> Result<DiskTenant> {
-        let has_marker =
-            async || self.main_store.get(Class::Control.into(), &format_tenant_key(name), None).await.is_some();
-        let load_own = async || match self.load_tenant(name, Purpose::Operation).await {
-            Err(EngineError::NotFound(_)) if has_marker().await => Err(describe_lost_record(name)),
-            Err(error) => Err(error),
-            Ok(tenant) => match self.get_verified_store().await {
-                Ok(_) => Ok(tenant.keys.id),
-                Err(error) => Err(describe_load_failure(name, error)),
-            },
+        let load_own = async || {
+            let (tenant, stores) =
+                futures::join!(self.load_tenant(name, None, Purpose::Operation), self.get_verified_stores());
+            stores.map_err(|error| describe_load_failure(name, error))?;
+            tenant.map(|tenant| tenant.keys.id)
         };
         let Some(Some(parent)) = parent else {
             let (name, has_plaintext_base) = (name.clone(), parent.is_some());
@@ -256,7 +204,7 @@ impl KeyProvider {
             return load_parent.await.map(|_| parent.clone());
         }
         let (id, parent_tenant) = futures::try_join!(load_own(), load_parent)?;
-        if !parent_tenant.is_shared {
+        if !parent_tenant.check_shared()? {
             let message =
                 format!("a disk of tenant {name} cannot be a fork of one whose tenant is another, and not shared");
             return Err(EngineError::Conflict(message));
@@ -290,47 +238,94 @@ impl KeyProvider {
     pub(super) async fn refresh_tenant(&self, name: &TenantName) {
         let entry = self.entries.lock().get(name).cloned();
         if let Some(entry) = entry {
-            drop(self.refresh_entry(name, &entry, Duration::ZERO, LONG_TIMEOUT).await);
+            drop(self.refresh_entry(&entry, Duration::ZERO, LONG_TIMEOUT).await);
+        }
+    }
+
+    /// Erases the keys that are no longer needed. Returns the tenants whose polls begin in this tick.
+    fn select_due_entries(&self, polled_names: &BTreeSet<TenantName>) -> Vec<Arc<Entry>> {
+        let mut entries = Vec::new();
+        self.entries.lock().retain(|_, entry| {
+            let mut state = entry.state.lock();
+            if state.is_in_use() {
+                // Keys from a hand-over have no answer.
+                entries.push((state.attempted_at, state.answer.is_some(), entry.clone()));
+            }
+            state.drop_unusable_keys();
+            state.drop_expired_keys();
+            Arc::strong_count(entry) > 1 || state.keys.is_some()
+        });
+        let count = entries.len().saturating_as::<u32>();
+        let interval = (POLL_SPACING * count).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        entries.retain(|(attempted_at, has_answer, entry)| {
+            let delay = if *has_answer { interval } else { MIN_POLL_INTERVAL };
+            attempted_at.elapsed() + POLL_TICK > delay && !polled_names.contains(&entry.name)
+        });
+        entries.sort_by_key(|(attempted_at, ..)| *attempted_at);
+        let max_count = (POLL_TICK * POLL_BURST_DIVISOR * count).as_millis().div_ceil(interval.as_millis());
+        entries.into_iter().take(max_count.saturating_as()).map(|(.., entry)| entry).collect()
+    }
+
+    async fn poll_entry(&self, entry: Arc<Entry>) -> (TenantName, Result<()>) {
+        let refresh = self.refresh_entry(&entry, Duration::ZERO, LONG_TIMEOUT);
+        let result = timeout(LONG_TIMEOUT + POLL_TICK, refresh).await.unwrap_or_else(|_| {
+            entry.state.lock().apply_revocation(&entry.name);
+            Err(EngineError::Store(format!("the main bucket has not answered within {LONG_TIMEOUT:?}")))
+        });
+        (entry.name.clone(), result)
+    }
+
+    /// Polls each tenant that is in use, by the time of its own last read. Never returns.
+    async fn poll_entries(&self) {
+        let (mut polls, mut polled_names) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut tick_at, mut failed_at) = (Instant::now(), None::<Instant>);
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(tick_at) => {
+                    tick_at = Instant::now() + POLL_TICK;
+                    for entry in self.select_due_entries(&polled_names) {
+                        polled_names.insert(entry.name.clone());
+                        polls.push(self.poll_entry(entry));
+                    }
+                }
+                Some((name, result)) = polls.next() => {
+                    polled_names.remove(&name);
+                    if let Err(error) = result
+                        && failed_at.replace(Instant::now()).is_none_or(|time| time.elapsed() > 2 * MAX_POLL_INTERVAL)
+                    {
+                        tracing::warn!(%error, "keeping the loaded keys of tenants");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Repeats [`BoundStores::reconcile_stores`] until it succeeds.
+    async fn reconcile_stores(&self) {
+        let (Some(stores), mut delay) = (&self.stores, FIRST_RECONCILIATION_DELAY) else { return };
+        while let Err(error) = stores.reconcile_stores().await {
+            tracing::warn!(%error, ?delay, "cannot compare the key store with the main bucket");
+            sleep(delay).await;
+            delay = MAX_RECONCILIATION_DELAY.min(2 * delay);
         }
     }
 
     /// Polls the tenants that are in use, and erases the keys of the others. Never returns.
     pub(crate) async fn poll_tenants(self: Arc<Self>) {
-        let mut was_failing = false;
-        loop {
-            let mut entries = Vec::new();
-            self.entries.lock().retain(|name, entry| {
-                let mut state = entry.state.lock();
-                if state.is_in_use() {
-                    state.used_at = Instant::now();
-                    entries.push((name.clone(), entry.clone()));
-                }
-                state.drop_unusable_keys();
-                Arc::strong_count(entry) > 1 || state.keys.is_some() && state.used_at.elapsed() < IDLE_TIMEOUT
-            });
-            let count = entries.len().saturating_as::<u32>();
-            let (interval, provider) = ((POLL_SPACING * count).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL), &self);
-            let polls = entries.iter().zip(0..).map(|((name, entry), index)| async move {
-                sleep(interval * index / count).await;
-                provider.refresh_entry(name, entry, Duration::ZERO, LONG_TIMEOUT).await
-            });
-            let error = futures::join!(join_all(polls), sleep(interval)).0.into_iter().find_map(Result::err);
-            if let Some(error) = error.as_ref().filter(|_| !was_failing) {
-                tracing::warn!(%error, "keeping the loaded keys of tenants");
-            }
-            was_failing = error.is_some();
-        }
+        futures::join!(self.poll_entries(), self.reconcile_stores());
     }
 
-    /// Returns why an awake disk could not be woken again, if its tenant's record is missing or unreadable.
+    /// Returns why an awake disk could not be woken again, if its tenant's record is missing, outdated or unreadable.
     pub fn get_key_error(&self) -> Option<String> {
         self.entries.lock().values().find_map(|entry| {
             let state = entry.state.lock();
             let is_serving = state.is_in_use() && state.keys.as_ref()?.status.borrow().revocation.is_none();
             let is_missing = is_serving && matches!(state.answer, Some((_, Err(_))));
             // Tenants' tokens can read this, so it names none.
-            is_missing
-                .then(|| "the key of a tenant with awake disks is missing or unreadable; see the host's log".to_owned())
+            is_missing.then(|| {
+                "the key of a tenant with awake disks is missing, outdated or unreadable; see the host's log".to_owned()
+            })
         })
     }
 
@@ -358,44 +353,4 @@ impl KeyProvider {
             ),
         ]
     }
-}
-
-/// Records the answer to a read that was sent at `read_at`. A missing or unreadable record stops no awake disk.
-fn apply_record(
-    store: &KeyStore,
-    name: &TenantName,
-    state: &mut EntryState,
-    read_at: Instant,
-    record: Result<Option<TenantRecord>>,
-) {
-    let record = record.and_then(|record| record.ok_or_else(|| EngineError::NotFound(describe_absent_tenant(name))));
-    let mut revocation = None;
-    let answer = record.and_then(|record| {
-        if record.state != TenantState::Enabled {
-            let cause = revocation.insert(describe_unusable_tenant(name, record.state));
-            return Err(EngineError::KeyUnavailable(cause.clone()));
-        }
-        let (keys, active_index) = (store.unwrap_keys(name, &record)?, record.active_key_index as usize);
-        match &state.keys {
-            Some(known) if known.id == record.id => known.add_keys(keys, active_index),
-            Some(known) if state.is_in_use() => {
-                let message = format!("tenant {name} has the id {} in the key store, expected {}", record.id, known.id);
-                return Err(EngineError::KeyUnavailable(message));
-            }
-            _ => state.keys = Some(TenantKeys::new(name.clone(), keys, active_index)),
-        }
-        state.is_shared = record.is_shared;
-        Ok(())
-    });
-    if let Err(error) = &answer
-        && state.is_in_use()
-        && state.answer.as_ref().is_none_or(|(_, previous)| *previous != answer)
-    {
-        tracing::warn!(tenant = %name, %error, "the key of a tenant in use is unavailable");
-    }
-    if let Some(keys) = &state.keys {
-        keys.status.send_replace(KeyStatus { read_at: Some(read_at), revocation });
-    }
-    state.answer = Some((read_at, answer));
-    state.drop_unusable_keys();
 }

@@ -93,6 +93,8 @@ pub struct Cluster {
     /// The hosts have it if they have `master_keys`, each of which is a repetition of one byte.
     pub key_store: MemoryStore,
     pub key_store_prefix: &'static str,
+    /// The prefix and the endpoint under which the key store knows `store`.
+    pub store_address: (&'static str, &'static str),
     pub master_keys: Vec<u8>,
     /// Zero by default. Without a cache, every read shows whether its pack exists.
     pub cache_capacity: u64,
@@ -165,7 +167,12 @@ impl Cluster {
         let dependencies = Dependencies {
             key_store: (!self.master_keys.is_empty()).then(|| KeyStoreAccess {
                 backend: key_connection.clone(),
-                url: format!("s3://keys/{}", self.key_store_prefix),
+                addresses: wakedisk_engine::StoreAddresses {
+                    store_url: format!("s3://main/{}", self.store_address.0),
+                    store_endpoint: self.store_address.1.to_owned(),
+                    key_store_url: format!("s3://keys/{}", self.key_store_prefix),
+                    key_store_endpoint: String::new(),
+                },
                 master_keys: create_master_keys(&self.master_keys),
             }),
             log_store_connector: Some(zone_connections.create_connector()),

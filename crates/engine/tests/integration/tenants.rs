@@ -5,7 +5,10 @@ mod binding;
 mod commands;
 mod encryption;
 mod index;
+mod late_writes;
 mod missing_keys;
+mod moves;
+mod rollbacks;
 
 use std::sync::Arc;
 
@@ -50,6 +53,12 @@ fn assert_key_unavailable<T>(result: Result<T, EngineError>, expected_text: &str
         matches!(&error, Some(EngineError::KeyUnavailable(text)) if text.contains(expected_text)),
         "error={error:?}"
     );
+}
+
+#[track_caller]
+fn assert_conflict<T>(result: Result<T, EngineError>, expected_text: &str) {
+    let error = result.err();
+    assert!(matches!(&error, Some(EngineError::Conflict(text)) if text.contains(expected_text)), "error={error:?}");
 }
 
 /// Writes `blocks` in a flush of their own.

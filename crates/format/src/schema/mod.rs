@@ -58,7 +58,7 @@ pub use log::{
 };
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 pub use quota::QuotaLedgerMessage;
-pub use tenant::{KeyStoreBindingMessage, MasterKeyMessage, TenantMessage};
+pub use tenant::{KeyStoreBindingMessage, KeyStoreOwnerMessage, MasterKeyMessage, TenantMarkerMessage, TenantMessage};
 
 /// Converts a type to and from `W`, its protobuf representation.
 pub trait Wire<W>: Sized {

@@ -20,8 +20,6 @@ use crate::settings::Settings;
 use crate::settings::log_servers::create_server_connector;
 use crate::settings::log_stores::create_connector;
 
-/// While guests wait, the host starts after this long even if the key store has not responded.
-const KEY_STORE_RESTART_TIMEOUT: Duration = Duration::from_millis(500);
 /// The host starts after this long even if the cache device has not responded.
 const CACHE_OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,8 +37,7 @@ pub async fn start_daemon(
     if let Some(resources) = inherited.filter(|_| store_options.has_credentials_file()) {
         backend.add_accepted_keys(&resources.accepted_keys);
     }
-    let key_store = settings.encryption.load_key_store(&backend, &settings.store, store_options.clone()).await?;
-    let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options));
+    let log_store_connector = Some(create_connector(backend.clone(), &settings.store, store_options.clone()));
     let log_server_connector = create_server_connector(credentials.clone());
     let mut engine = settings.to_engine_config(name, api_url, &log_server_connector)?;
     if !engine.log_servers.is_empty() && !settings.log_servers.no_busy_polling {
@@ -52,8 +49,10 @@ pub async fn start_daemon(
     };
     if inherited.is_none() && !directory.list_journals()?.is_empty() {
         engine.known_capabilities = directory.journals.read_capabilities(&settings.describe_store());
-        engine.key_store_start_timeout = KEY_STORE_RESTART_TIMEOUT;
+        engine.has_waiting_guests = true;
     }
+    let key_store =
+        settings.encryption.load_key_store(&backend, &settings.store, store_options, engine.has_waiting_guests).await?;
     enable_crash_attribution(&directory.journals.get_path())?;
     let sockets = Arc::new(UnixSockets::new(directory, settings.mount_socket.clone()));
     if inherited.is_none() {

@@ -42,6 +42,9 @@ pub async fn check_config(args: &HostArgs) -> anyhow::Result<TokenTable> {
     let settings = args.load_settings()?;
     let (credentials, validity_error) = check_settings(&settings).await?;
     let options = settings.get_store_options();
-    settings.encryption.load_key_store(&S3Backend::new(&settings.store, &options)?, &settings.store, options).await?;
+    settings
+        .encryption
+        .load_key_store(&S3Backend::new(&settings.store, &options)?, &settings.store, options, false)
+        .await?;
     validity_error.map_or(Ok(credentials.tokens.get_table()), Err)
 }

@@ -16,11 +16,11 @@ fn list_ids(keys: &[Arc<SecretKey>]) -> Vec<KeyId> {
 }
 
 /// Replaces the master keys whenever they differ from those in use, and the key store accepts them. Polls a file, and
-/// runs a command only on `hangup`. Never returns.
+/// runs a command only on `hangup`, or while the host has no master key. Never returns.
 pub async fn reload_on_change(daemon: Arc<Daemon>, settings: EncryptionSettings, mut hangup: Signal) {
     loop {
         let is_requested = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
-        if !is_requested && !settings.has_master_key_file() {
+        if !is_requested && !settings.has_master_key_file() && !daemon.engine.tenants.list_master_key_ids().is_empty() {
             continue;
         }
         let reload = async {

@@ -9,13 +9,15 @@ use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::BoolishValueParser;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use wakedisk_api::trim_setting;
-use wakedisk_engine::{KEY_SIZE, KeyBytes, KeyStoreAccess, SecretKey};
+use wakedisk_engine::{KEY_SIZE, KeyBytes, KeyStoreAccess, SecretKey, StoreAddresses};
 use wakedisk_store::{S3Backend, S3Options};
 use zeroize::Zeroizing;
 
 use super::parsers::parse_retention;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// While guests wait, the host starts after this long, and loads the master keys in the background.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Encryption")]
@@ -109,12 +111,13 @@ impl EncryptionSettings {
     }
 
     /// Returns `None` for a host without a key store. `main_backend` is that of `store_url`, and supplies the credentials.
-    /// Sends no request.
+    /// Sends no request. With `has_waiting_guests`, a slow or failing source of the master keys yields none.
     pub async fn load_key_store(
         &self,
         main_backend: &S3Backend,
         store_url: &str,
         mut options: S3Options,
+        has_waiting_guests: bool,
     ) -> anyhow::Result<Option<KeyStoreAccess>> {
         let Some(url) = &self.key_store else {
             ensure!(
@@ -128,7 +131,14 @@ impl EncryptionSettings {
         };
         let normalize = |endpoint: &str| trim_setting(endpoint).trim_end_matches('/').to_owned();
         let endpoint = self.key_store_endpoint.as_deref().map(normalize);
-        let is_same_endpoint = endpoint.is_none() || endpoint == options.get_endpoint().map(normalize);
+        let store_endpoint = options.get_endpoint().map(normalize).unwrap_or_default();
+        let addresses = StoreAddresses {
+            store_url: normalize(store_url),
+            key_store_url: normalize(url),
+            key_store_endpoint: endpoint.clone().unwrap_or_else(|| store_endpoint.clone()),
+            store_endpoint,
+        };
+        let is_same_endpoint = addresses.key_store_endpoint == addresses.store_endpoint;
         options.variables.extend(endpoint.map(|endpoint| ("AWS_ENDPOINT_URL_S3".to_owned(), endpoint)));
         let backend =
             Arc::new(main_backend.create_sibling(trim_setting(url), &options).context("cannot use --key-store")?);
@@ -136,7 +146,17 @@ impl EncryptionSettings {
             !is_same_endpoint || get_bucket_name(url) != get_bucket_name(store_url),
             "--key-store needs a bucket of its own: a copy or an old version of that of --store would undo `tenant destroy`"
         );
-        Ok(Some(KeyStoreAccess { backend, url: normalize(url), master_keys: self.load_master_keys().await? }))
+        let master_keys = match has_waiting_guests {
+            false => self.load_master_keys().await?,
+            true => {
+                let result = tokio::time::timeout(RESTART_TIMEOUT, self.load_master_keys()).await;
+                result.map_err(Into::into).flatten().unwrap_or_else(|error: anyhow::Error| {
+                    tracing::warn!("starting without the master keys, since guests wait: {error:#}");
+                    Vec::new()
+                })
+            }
+        };
+        Ok(Some(KeyStoreAccess { backend, addresses, master_keys }))
     }
 }
 

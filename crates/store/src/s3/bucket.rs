@@ -121,6 +121,29 @@ impl Bucket {
         Ok(())
     }
 
+    /// See [`crate::Backend::test_versioning`]. Some stores return a version id although they keep only one version.
+    pub async fn test_versioning(&self, key: &str) -> Result<bool, StoreError> {
+        let write_body = async |body: &'static str| {
+            let checksum = compute_checksum(&[body.into()]);
+            let response = self.send_put(key, body.into(), &checksum, &[]).await?;
+            verify_put(&response, &checksum).map(|_| response)
+        };
+        let response = write_body("first").await?;
+        let version_id = response.headers().get("x-amz-version-id").and_then(|value| value.to_str().ok());
+        let Some(version_id) = version_id.filter(|id| *id != "null") else { return Ok(false) };
+        write_body("second").await?;
+        let request = self.build_request(Method::GET, Some(key), &[("versionId", Some(version_id))]);
+        let request = self.get_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
+        let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
+        match response.status().as_u16() {
+            200 => Ok(response.body()[..] == *b"first"),
+            400 | 404 | 501 => Ok(false),
+            // Reading a version takes a permission of its own.
+            403 => Ok(true),
+            status => Err(StoreError::Unavailable(format!("GET of a previous version returned status {status}"))),
+        }
+    }
+
     /// Succeeds only on the cheapest of three proofs that the store gives: it echoes the body's checksum, or the ETag
     /// is the body's MD5, or a GET returns the body. `headers` has names and values.
     pub async fn put_object(

@@ -1,6 +1,6 @@
 //! `tenant`.
 
-use wakedisk_api::{Client, RewrapReport, Tenant, TenantCreation, TenantPage};
+use wakedisk_api::{AdoptKeyStoreRequest, AdoptionReport, Client, RewrapReport, Tenant, TenantCreation, TenantPage};
 
 use super::{Action, ClientCommand};
 use crate::output::{format_table, format_timestamp};
@@ -21,6 +21,8 @@ pub enum TenantCommand {
     Enable(ClientCommand<EnableArgs>),
     /// Erase a disabled tenant's keys, which makes all its data unreadable irreversibly
     Destroy(ClientCommand<DestroyArgs>),
+    /// Make the host's key store this cluster's, after a move of either bucket
+    Adopt(ClientCommand<AdoptArgs>),
 }
 
 impl TenantCommand {
@@ -33,6 +35,7 @@ impl TenantCommand {
             Self::Disable(command) => command.run().await,
             Self::Enable(command) => command.run().await,
             Self::Destroy(command) => command.run().await,
+            Self::Adopt(command) => command.run().await,
         }
     }
 }
@@ -83,8 +86,9 @@ impl Action for ListArgs {
                 tenant.disabled_at.map_or("-".into(), format_timestamp),
             ]
         });
-        let format_problem =
-            |name| format!("{name} has an unreadable record: restore tenants/{name} in the key store\n");
+        let format_problem = |name| {
+            format!("{name} has a missing, outdated or unreadable record: restore tenants/{name} in the key store\n")
+        };
         format_table(["NAME", "ID", "STATE", "KEY", "MASTER KEY", "CREATED", "DISABLED"], rows)
             + &page.unreadable_names.iter().map(format_problem).collect::<String>()
     }
@@ -184,5 +188,25 @@ impl Action for DestroyArgs {
 
     fn format_output(&self, tenant: &Tenant) -> String {
         format!("tenant {} is {}; `wakedisk delete --purge` frees the space of its disks", tenant.name, tenant.state)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "First give every host this key store. Delete a previous copy only after this has succeeded.")]
+pub struct AdoptArgs {
+    /// The --store of the cluster that owns the key store, if that has moved here or is retired
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    from: Option<String>,
+}
+
+impl Action for AdoptArgs {
+    type Output = AdoptionReport;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<AdoptionReport> {
+        Ok(client.adopt_key_store(&AdoptKeyStoreRequest { from: self.from.clone() }).await?)
+    }
+
+    fn format_output(&self, AdoptionReport { key_store, store }: &AdoptionReport) -> String {
+        format!("the key store is {key_store}, and only the cluster in {store} can change it")
     }
 }

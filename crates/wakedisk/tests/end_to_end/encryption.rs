@@ -377,7 +377,7 @@ async fn host_refuses_a_key_store_with_a_mistyped_prefix() {
     let cluster = Cluster::start(create_config(1)).await.unwrap();
     let url = cluster.get_key_store_access().url;
     let error = cluster.add_host(&[&format!("--key-store={url}/typo")]).await.err().unwrap().to_string();
-    let expected = format!("{url}/typo is not this cluster's key store, which was created at {url}:");
+    let expected = format!("{url}/typo is not this cluster's key store, which is {url} at ");
     assert!(error.contains(&expected), "{error}");
     let objects = read_objects(&cluster.get_key_store_access()).await;
     assert!(objects.iter().all(|(key, _)| !key.contains("typo")), "objects={objects:?}");

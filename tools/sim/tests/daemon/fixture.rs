@@ -252,7 +252,7 @@ impl Cluster {
         };
         let dependencies = DaemonDependencies {
             key_store: self.key_store.as_ref().map(|store| KeyStoreAccess {
-                url: "s3://keys".to_owned(),
+                addresses: Default::default(),
                 backend: store.connect(index),
                 master_keys: vec![SecretKey::new(&[1; KEY_SIZE])],
             }),

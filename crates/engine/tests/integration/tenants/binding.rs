@@ -12,18 +12,18 @@ use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
 const REFUSAL: &str = "is not this cluster's key store";
 
 /// Returns the same main bucket, for hosts that have `key_store` at `key_store_prefix`.
-fn replace_key_store(cluster: &Cluster, key_store: MemoryStore, key_store_prefix: &'static str) -> Cluster {
+pub(super) fn replace_key_store(cluster: &Cluster, key_store: MemoryStore, key_store_prefix: &'static str) -> Cluster {
     let (store, registry) = (cluster.store.clone(), cluster.registry.clone());
     let host_count = (cluster.host_count.fetch_add(20, Relaxed) + 10).into();
     Cluster { store, key_store, key_store_prefix, registry, host_count, ..create_cluster() }
 }
 
-async fn try_start_host(cluster: &Cluster) -> Result<Host, EngineError> {
+pub(super) async fn try_start_host(cluster: &Cluster) -> Result<Host, EngineError> {
     cluster.try_start_host(|connection| connection, |_| {}).await
 }
 
 /// Returns a cluster with the tenant `acme` and its sleeping disk `acme`.
-async fn create_filled_cluster(random_seed: u64) -> (Cluster, Image) {
+pub(super) async fn create_filled_cluster(random_seed: u64) -> (Cluster, Image) {
     let cluster = Cluster { host_count: random_seed.into(), ..create_cluster() };
     let host = cluster.start_host().await;
     host.wake_tenant_disk("acme").await;
@@ -85,10 +85,12 @@ async fn moved_key_store_is_accepted_and_a_new_one_only_without_the_binding() {
     let (cluster, image) = create_filled_cluster(0).await;
     cluster.start_host().await.engine.tenants.rewrap_tenants().await.unwrap();
     let moved = replace_key_store(&cluster, cluster.key_store.copy(), "moved");
-    moved.start_host().await.create_tenant("second", false).await;
+    let host = moved.start_host().await;
+    host.engine.tenants.adopt_key_store(None).await.unwrap();
+    host.create_tenant("second", false).await;
     moved.assert_content("acme", &image).await;
 
     cluster.store.set_object(KEY_STORE_BINDING_KEY, None);
     replace_key_store(&cluster, MemoryStore::new(), "new").start_host().await.create_tenant("third", false).await;
-    assert_key_unavailable(try_start_host(&moved).await, "created at s3://keys/new");
+    assert_key_unavailable(try_start_host(&moved).await, "which is s3://keys/new");
 }

@@ -6,11 +6,11 @@ use wakedisk_engine::{EngineError, KeyId, TenantState, WakeMode};
 use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, FaultRates, Method};
 
-use super::{assert_key_unavailable, create_cluster, flush_blocks};
+use super::{assert_conflict, assert_key_unavailable, create_cluster, flush_blocks};
 use crate::fixture::{Cluster, Gate, Host, Image, create_master_keys, parse_name, sleep_seconds};
 
 /// Returns the same buckets with other `master_keys` for new hosts.
-fn change_master_keys(cluster: &Cluster, master_keys: &[u8]) -> Cluster {
+pub(super) fn change_master_keys(cluster: &Cluster, master_keys: &[u8]) -> Cluster {
     let host_count = cluster.host_count.fetch_add(10, std::sync::atomic::Ordering::Relaxed).into();
     let (store, key_store, registry) = (cluster.store.clone(), cluster.key_store.clone(), cluster.registry.clone());
     Cluster { store, key_store, registry, host_count, master_keys: master_keys.to_vec(), ..Cluster::default() }
@@ -21,7 +21,7 @@ async fn try_start_host(cluster: &Cluster, master_keys: &[u8]) -> Result<Host, E
 }
 
 /// Holds the host's PUTs of tenants' records, after `skip_count` of them.
-fn hold_record_writes(host: &Host, mut skip_count: i32) -> Gate {
+pub(super) fn hold_record_writes(host: &Host, mut skip_count: i32) -> Gate {
     let gate = Gate::default();
     let shared = gate.clone();
     host.key_connection.set_interceptor(move |request| {
@@ -240,4 +240,72 @@ async fn tenants_need_a_finalized_bucket_and_can_be_required() {
     for name in ["plain", "disk"] {
         image.assert_equal(&*strict.wake_disk(name).await).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn destroy_refuses_a_versioned_key_store() {
+    let (cluster, name) = (create_cluster(), parse_name("acme"));
+    let host = cluster.start_configured_host(|config| config.tenant_destroy_delay = Duration::ZERO).await;
+    host.create_tenant("acme", false).await;
+    let id = host.engine.tenants.disable_tenant(&name).await.unwrap().id;
+    cluster.key_store.enable_versioning();
+    assert_conflict(host.engine.tenants.destroy_tenant(&name, id).await, "is versioned");
+    assert_eq!(host.engine.tenants.get_tenant(&name).await.unwrap().state, TenantState::Disabled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_of_many_tenants_notices_each_disable_within_30_seconds() {
+    let cluster = create_cluster();
+    let (holder, other) = (&cluster.start_host().await, &cluster.start_host().await);
+    let names = Vec::from_iter((0..400).map(|index| format!("tenant-{index:03}")));
+    let _disks = futures::future::join_all(names.iter().map(|name| holder.wake_tenant_disk(name))).await;
+    let measure_delay = async |index: u64| {
+        sleep_seconds(5 * index).await;
+        let name = format!("zeta-{index}");
+        let disk = holder.wake_tenant_disk(&name).await;
+        let (start, name) = (tokio::time::Instant::now(), parse_name(&name));
+        tokio::join!(other.engine.tenants.disable_tenant(&name), disk.keys().wait_until_revoked()).0.unwrap();
+        start.elapsed()
+    };
+    let delays = futures::future::join_all((0..12).map(measure_delay)).await;
+    assert!(delays.iter().all(|delay| *delay < Duration::from_secs(30)), "delays={delays:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unused_keys_of_a_disabled_tenant_are_refused_while_the_key_store_fails() {
+    // Release 0.5.0 changes only the record.
+    for (is_marker_changed, delay_seconds) in [(true, 0), (false, 30)] {
+        let (cluster, name) = (create_cluster(), parse_name("acme"));
+        let (host, other) = (cluster.start_host().await, cluster.start_host().await);
+        host.wake_tenant_disk("acme").await;
+        host.sleep_disk("acme").await;
+        sleep_seconds(10).await;
+        let marker = cluster.store.get_object("tenants/acme");
+        other.engine.tenants.disable_tenant(&name).await.unwrap();
+        if !is_marker_changed {
+            cluster.store.set_object("tenants/acme", marker);
+        }
+        sleep_seconds(delay_seconds).await;
+        host.key_connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Throttled)));
+        assert_key_unavailable(host.engine.begin_export(&name, None).await, "tenant acme");
+        assert_key_unavailable(host.engine.wake_disk(&name, WakeMode::Normal).await, "tenant acme");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_does_not_inherit_a_shared_tenant_after_a_hand_over_without_the_key_store() {
+    let cluster = create_cluster();
+    let (old, new) = (cluster.start_host().await, cluster.start_host().await);
+    old.create_tenant("images", true).await;
+    old.create_tenant_disk("base", Some("images")).await.unwrap();
+    old.create_tenant_disk("awake", Some("images")).await.unwrap();
+    let disk = old.wake_disk("awake").await;
+    new.key_connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Throttled)));
+    let log = new.engine.get_receiving_log().await;
+    let target = old.engine.resolve_handover_target(log.id()).await.unwrap();
+    let moved = old.engine.hand_over_disk(disk.name(), target).await.unwrap();
+    let _adopted = new.engine.adopt_disk(disk.name(), log, moved).await.unwrap();
+    assert_key_unavailable(new.fork_for_tenant("fork", "base", None).await, "since the hand-over");
+    new.key_connection.clear_interceptor();
+    assert!(matches!(new.fork_for_tenant("fork", "base", None).await, Err(EngineError::InvalidArgument(_))));
 }

@@ -88,7 +88,10 @@ async fn takeover_holds_only_the_disk_without_a_key_and_loses_nothing() {
         let report = host.check_disks().await;
         assert_eq!((report.problems, report.keyless_disk_count), (Vec::new(), 1));
 
-        cluster.key_store.set_object(RECORD_KEY, record);
+        match loss {
+            KeyLoss::Disabled => drop(host.engine.tenants.enable_tenant(&name).await.unwrap()),
+            _ => cluster.key_store.set_object(RECORD_KEY, record),
+        }
         host.key_connection.clear_interceptor();
         sleep_seconds(3).await;
         images[0].assert_equal(&*host.wake_disk("acme").await).await;
@@ -102,12 +105,14 @@ async fn record_that_lacks_the_newest_key_justifies_no_discard() {
         let holder = kind.start_host(&cluster).await;
         let disk = holder.wake_tenant_disk("acme").await;
         holder.create_snapshot("acme", "empty").await;
-        let old_record = cluster.key_store.get_object(RECORD_KEY);
+        let (old_record, old_marker) = (cluster.key_store.get_object(RECORD_KEY), cluster.store.get_object(RECORD_KEY));
         holder.engine.tenants.rotate_key(&parse_name("acme")).await.unwrap();
         flush_blocks(&mut image, &disk, 0..8).await;
         holder.process.crash();
         let record = cluster.key_store.get_object(RECORD_KEY);
+        // A rotation by release 0.5.0 leaves the marker unchanged.
         cluster.key_store.set_object(RECORD_KEY, old_record);
+        cluster.store.set_object(RECORD_KEY, old_marker);
 
         let host = kind.start_host(&cluster).await;
         sleep_seconds(100).await;
@@ -126,6 +131,8 @@ async fn keys_that_predate_a_rotation_justify_no_restore_while_the_key_store_is_
         host.wake_tenant_disk("acme").await;
         host.create_snapshot("acme", "empty").await;
         host.sleep_disk("acme").await;
+        host.create_tenant_disk("awake", Some("acme")).await.unwrap();
+        host.wake_disk("awake").await;
         host.key_connection.set_interceptor(|_| Some(Fault::LoseRequest));
         holder.engine.tenants.rotate_key(&name).await.unwrap();
         flush_blocks(&mut image, &*holder.wake_disk("acme").await, 0..8).await;
@@ -169,7 +176,10 @@ async fn fsck_counts_frames_of_a_newer_key_as_keyless_and_still_finds_damage() {
     let (old_record, old_packs) = (cluster.key_store.get_object(RECORD_KEY), cluster.store.list_keys("packs/"));
     writer.engine.tenants.rotate_key(&parse_name("acme")).await.unwrap();
     writer.update_disk("acme", &image, 64..128).await;
+    writer.process.crash();
+    // The operator has accepted the outdated record.
     cluster.key_store.set_object(RECORD_KEY, old_record);
+    cluster.store.set_object(RECORD_KEY, None);
 
     let host = cluster.start_host().await;
     let report = host.check_disks().await;

@@ -61,7 +61,7 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
         (_, path) if path.starts_with("/v1/backup") || path == "/v1/host/backup-jobs" => (Never, Unsupported),
         // These keep every key.
         (_, path) if path.starts_with("/v1/tenants") && !path.ends_with("/destroy") => (Never, Unsupported),
-        ("POST", "/v1/master-key/rewrap") => (Never, Unsupported),
+        ("POST", "/v1/master-key/rewrap" | "/v1/key-store/adopt") => (Never, Unsupported),
         // These begin a transfer, or name one by an id that is never reused.
         (_, path) if path.starts_with("/v1/imports") || path.starts_with("/v1/exports") => (Never, Unsupported),
         _ => (Always, Unsupported),

@@ -1,4 +1,4 @@
-//! `/v1/tenants` and `/v1/master-key`. Their changes need a host that may write to the key store.
+//! `/v1/tenants`, `/v1/master-key` and `/v1/key-store`. Their changes need a host that may write to the key store.
 
 use std::sync::Arc;
 
@@ -6,13 +6,13 @@ use axum::Json;
 use axum::extract::State;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, CreateTenantRequest, DestroyTenantRequest, RewrapReport, Tenant, TenantCreation, TenantListQuery,
-    TenantPage, TenantState,
+    AdoptKeyStoreRequest, AdoptionReport, ApiError, CreateTenantRequest, DestroyTenantRequest, RewrapReport, Tenant,
+    TenantCreation, TenantListQuery, TenantPage, TenantState,
 };
 use wakedisk_engine::{self as engine, EngineError, TenantInfo};
 
 use super::Routes;
-use super::extract::{JsonBody, PathSegments, QueryParameters, parse_name};
+use super::extract::{JsonBody, PathSegments, QueryParameters, parse_name, parse_new_name};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 
@@ -27,6 +27,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(enable_tenant))
         .routes(routes!(destroy_tenant))
         .routes(routes!(rewrap_tenants))
+        .routes(routes!(adopt_key_store))
 }
 
 fn describe_tenant(info: TenantInfo) -> Tenant {
@@ -91,6 +92,7 @@ async fn create_tenant(
     PathSegments(name): TenantPath,
     JsonBody(request): JsonBody<CreateTenantRequest>,
 ) -> HostResult<Json<TenantCreation>> {
+    parse_new_name(&name)?;
     let name = parse_name(&name)?;
     let (info, is_new) =
         daemon.run_with_timeout(daemon.engine.tenants.create_tenant(&name, request.shared, None)).await?;
@@ -147,4 +149,19 @@ async fn destroy_tenant(
 async fn rewrap_tenants(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<RewrapReport>> {
     let report = daemon.run_with_timeout(daemon.engine.tenants.rewrap_tenants()).await?;
     Ok(Json(RewrapReport { master_key_id: report.master_key_id.to_string(), rewrapped_count: report.rewrapped_count }))
+}
+
+/// Make this host's key store the cluster's, after a move of either bucket
+///
+/// Fails unless it has every key that the cluster has used. From then on, only this cluster can change it.
+#[utoipa::path(post, path = "/v1/key-store/adopt", tag = "tenants", request_body = AdoptKeyStoreRequest,
+    responses((status = OK, body = AdoptionReport), (status = "default", body = ApiError)))]
+async fn adopt_key_store(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(request): JsonBody<AdoptKeyStoreRequest>,
+) -> HostResult<Json<AdoptionReport>> {
+    let engine::AdoptionReport { key_store, store } =
+        daemon.run_with_timeout(daemon.engine.tenants.adopt_key_store(request.from.as_deref())).await?;
+    tracing::info!(key_store, store, "adopted the key store");
+    Ok(Json(AdoptionReport { key_store, store }))
 }

@@ -1,0 +1,153 @@
+//! The move of a key store to another address, or to another cluster.
+
+use std::future::ready;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use wakedisk_format::{
+    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, KeyStoreOwner, TenantMarker, TenantName, TenantState,
+};
+
+use super::admin::TenantAdmin;
+use super::binding::{BoundStores, Effect, format_key_store_address, format_store_address, has_same_key_store};
+use super::key_store::COMMAND_TIMEOUT;
+use super::main_objects::update_main_object;
+use super::markers::{CONCURRENT_RECORD_COUNT, add_key, describe_absent_tenant, parse_listed_key};
+use crate::error::{EngineError, Result};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct AdoptionReport {
+    /// The addresses of the key store and of the main bucket that now owns it.
+    pub key_store: String,
+    pub store: String,
+}
+
+impl BoundStores {
+    /// Fails if this host's key store lacks a key of `name`. Rule `FenceMarkersBeforeMove`: it rewrites the marker, so that
+    /// no command that was authorized earlier can record another key.
+    async fn verify_tenant(&self, name: TenantName) -> Result<()> {
+        let name = &name;
+        let verify_record = |marker: Option<TenantMarker>| async move {
+            let marker = marker.ok_or_else(|| describe_absent_tenant(name))?;
+            if marker.is_pending || marker.is_destroyed {
+                return Ok(marker);
+            }
+            let record = self.read_record(name, Some(&marker)).await?;
+            let keys = self.unwrap_current_keys(name, Some(&marker), &record)?;
+            Ok(add_key(Some(marker), &record, &keys, record.active_key_index))
+        };
+        self.rewrite_marker(name, verify_record).await.map(drop)
+    }
+
+    /// Fails unless this host's key store has every key that the main bucket records.
+    async fn verify_copy(&self) -> Result<()> {
+        let names = Vec::from_iter(self.list_markers().await.iter().filter_map(parse_listed_key));
+        let checks = stream::iter(names).map(|name| self.verify_tenant(name)).buffer_unordered(CONCURRENT_RECORD_COUNT);
+        checks.boxed().try_collect().await.map_err(|error| match error {
+            EngineError::KeyUnavailable(cause) => EngineError::KeyUnavailable(format!(
+                "--key-store {} is an incomplete copy of this cluster's key store, so copy that again, and do not delete \
+                 it: {cause}",
+                format_key_store_address(&self.addresses)
+            )),
+            error => error,
+        })
+    }
+
+    /// Stops all commands, unless this host has the copy that they write.
+    async fn suspend_commands(&self) -> Result<KeyStoreBinding> {
+        let set_destination = |binding: &mut KeyStoreBinding| {
+            if !self.is_bound_copy(binding) && !self.is_destination(binding) {
+                (binding.destination, binding.is_destination_complete) = (Some(self.addresses.clone()), false);
+            }
+        };
+        self.edit_binding(set_destination).await
+    }
+
+    /// Begins a move to this host's copy of the key store. After a success, that copy has every key until an adoption.
+    pub(super) async fn announce_copy(&self) -> Result<()> {
+        let suspended = self.suspend_commands().await?;
+        if self.is_destination(&suspended) && !suspended.is_destination_complete {
+            tracing::warn!(
+                key_store = format_key_store_address(&self.addresses),
+                "this host has a copy of the key store, so tenants cannot be changed until `wakedisk tenant adopt`"
+            );
+            self.verify_copy().await?;
+            self.edit_binding(|binding| binding.is_destination_complete |= *binding == suspended).await?;
+        }
+        Ok(())
+    }
+}
+
+impl TenantAdmin {
+    /// Makes this host's key store the only one that the cluster writes, and the cluster the only one that writes it.
+    /// Taking a key store from another cluster needs that cluster's `--store` as `previous_store_url`.
+    pub async fn adopt_key_store(&self, previous_store_url: Option<&str>) -> Result<AdoptionReport> {
+        let stores = self.keys.get_stores()?;
+        let (key_store, addresses) = (&stores.key_store, &stores.addresses);
+        let binding = stores.read_binding().await?;
+        let record = match (&binding, key_store.read_master_record(COMMAND_TIMEOUT).await?) {
+            (Some(binding), record) => stores.verify_record(binding, record)?,
+            (None, Some(record)) => record,
+            (None, None) => stores.authorize_command(Effect::AddsKey).await?,
+        };
+        key_store.check_master_keys(&record)?;
+        let own = &stores.build_owner(true).await?;
+        let check_previous_owner = |owner: Option<&KeyStoreOwner>| {
+            // The owner of a copy at another address names the original.
+            let Some(owner) = owner.filter(|owner| has_same_key_store(&owner.addresses, addresses)) else {
+                return Ok(());
+            };
+            match previous_store_url
+                .is_some_and(|url| url.trim_end_matches('/') == owner.addresses.store_url.trim_end_matches('/'))
+            {
+                true => Ok(()),
+                false => stores.check_owner(owner, own, Effect::ChangesState),
+            }
+        };
+        check_previous_owner(key_store.read_value(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await?.as_ref())?;
+
+        let suspended = match binding {
+            Some(_) => Some(stores.suspend_commands().await?),
+            None => stores.read_binding().await?,
+        };
+        let is_move = suspended.as_ref().is_none_or(|binding| !stores.is_bound_copy(binding));
+        if is_move {
+            stores.verify_copy().await?;
+        }
+        let replace_owner = |old: Option<KeyStoreOwner>| {
+            let new = KeyStoreOwner { nonce: stores.generate_nonce(), ..own.clone() };
+            ready(check_previous_owner(old.as_ref()).map(|()| new))
+        };
+        key_store.update_object(KEY_STORE_OWNER_KEY, replace_owner).await?;
+        let new = stores.build_binding(&record);
+        let replace_binding = |old: Option<KeyStoreBinding>| {
+            let get_copies = |binding: &KeyStoreBinding| (binding.addresses.clone(), binding.destination.clone());
+            let describe_race = || {
+                EngineError::Conflict(format!("{KEY_STORE_BINDING_KEY} has changed meanwhile: run the command again"))
+            };
+            let is_expected =
+                old.as_ref() == Some(&new) || old.as_ref().map(get_copies) == suspended.as_ref().map(get_copies);
+            ready(is_expected.then(|| new.clone()).ok_or_else(describe_race))
+        };
+        update_main_object(&stores.main_store, KEY_STORE_BINDING_KEY, replace_binding).await?;
+        // This cluster's markers say nothing about what another cluster has done with the key store.
+        if previous_store_url.is_none() {
+            self.repeat_destructions().await?;
+        }
+        Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
+    }
+
+    /// Erases the keys of the tenants that were destroyed after the key store was copied.
+    async fn repeat_destructions(&self) -> Result<()> {
+        let mut after = None;
+        loop {
+            let page = self.list_tenants(after.as_ref()).await?;
+            for info in page.tenants {
+                if info.state == TenantState::Destroyed && info.master_key_id.is_some() {
+                    self.destroy_tenant(&info.name, info.id).await?;
+                }
+            }
+            let Some(next_after) = page.next_after else { return Ok(()) };
+            after = Some(next_after);
+        }
+    }
+}
