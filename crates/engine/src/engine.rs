@@ -17,7 +17,7 @@ use wakedisk_cache::Cache;
 use wakedisk_format::{DiskName, LogId};
 use wakedisk_journal::WriteJournal;
 use wakedisk_log_protocol::LogServerConnector;
-use wakedisk_store::{Backend, Capabilities, Class, ETag, Environment, Method, Store, probe_store};
+use wakedisk_store::{Backend, Capabilities, Class, ETag, Environment, Method, Store};
 
 use crate::bucket::{
     DeleteError, Deleter, DescriptorStore, FormatGate, GcQueue, HeadIndex, HeadStore, IndexWriter, KeyGroup,
@@ -25,7 +25,7 @@ use crate::bucket::{
 };
 use crate::config::EngineConfig;
 use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks, WritebackServices, run_writeback};
-use crate::error::{EngineError, Result};
+use crate::error::Result;
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
 use crate::gc::{Collector, GcOptions, GcReport, GcState, run_cache_erasure, start_collector};
 use crate::lifecycle::{Catalog, DiskManager, FinalizeReport, Finalizer, HeadCreator, HolderSweep, resume_disk};
@@ -101,12 +101,7 @@ impl Engine {
 
     /// The first half of [`Self::start`]. Until [`Self::finish_start`] returns, the result may only read the store.
     pub async fn begin_start(mut config: EngineConfig, dependencies: Dependencies) -> Result<Arc<Self>> {
-        let capabilities = match config.known_capabilities {
-            Some(capabilities) => capabilities,
-            None => probe_store(&*dependencies.backend, &*dependencies.environment)
-                .await
-                .map_err(|error| EngineError::Store(error.to_string()))?,
-        };
+        let capabilities = admission::check_store(config.start_kind, &dependencies).await?;
         config.adapt_to_store(capabilities);
         config.adapt_to_log_servers();
         Self::start_components(Arc::new(config), dependencies, capabilities).await.map(Arc::new)

@@ -11,6 +11,7 @@ use crate::transport::uplink::UplinkStatus;
 pub const MAX_KEYS_PER_REQUEST: usize = 1000;
 
 /// Ends the [`StoreError::Unproven`] of a PUT that the store accepted, but whose body a GET then did not return.
+/// Only a store whose responses never prove a write gives it.
 pub(crate) const UNCONFIRMED_WRITE_DEFECT: &str = "reports a write that a GET does not show";
 
 /// Identifies the content of an object. Equal bodies can have equal ETags.

@@ -215,3 +215,49 @@ async fn probe_repeats_a_corrupt_range_or_listing() {
         assert!(IS_CORRUPTED.swap(false, Relaxed));
     }
 }
+
+#[tokio::test]
+async fn proxy_response_to_any_kind_of_request_does_not_fail_the_probe() {
+    let rewrites: [Rewrite; 2] = [|_, _, _| {}, imitate_minimal_store];
+    for (index, rewrite) in rewrites.into_iter().enumerate() {
+        // Another bucket's NoSuchKey cannot be told from that of a store that names no key.
+        for &kind in &PROXY_FAULTS[..4 - index] {
+            let targets = [(RequestKind::Put, "/b/0"), (RequestKind::Put, "/b/1"), (RequestKind::List, "probes/")];
+            for (request_kind, key) in targets {
+                let fixture = start_fixture(rewrite).await;
+                let fault = Fault::new(kind).with_request_kind(request_kind).with_key_containing(key);
+                fixture.store.create_control_client().add_fault(&Fault { limit: Some(1), ..fault }).await.unwrap();
+                let result = probe_store(&fixture.backend, &SystemEnvironment::new()).await;
+                assert!(result.is_ok(), "store={index} kind={kind:?} key={key} result={result:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn probe_refuses_a_store_whose_only_proof_is_a_read_and_that_accepts_every_racing_write() {
+    let fixture = start_fixture(|request, body, response| {
+        imitate_minimal_store(request, body, response);
+        if response.status() == StatusCode::PRECONDITION_FAILED && body != b"refused" {
+            *response = Response::builder().header("etag", "\"0\"").body(String::new()).unwrap();
+        }
+    });
+    let error = probe_store(&fixture.await.backend, &SystemEnvironment::new()).await.unwrap_err();
+    assert!(error.to_string().contains("atomically"), "{error}");
+}
+
+#[tokio::test]
+async fn echo_proves_a_write_only_if_the_store_has_refused_a_wrong_checksum() {
+    let fixture = start_fixture(|request, _, response| {
+        if request.method == Method::GET && request.uri.path().ends_with("/corrupted") {
+            response.headers_mut().remove("x-amz-checksum-crc64nvme");
+            *response.body_mut() = "BODY".to_owned();
+        }
+    })
+    .await;
+    let fault = Fault::new(FaultKind::EmptySuccess).with_request_kind(RequestKind::Put).with_key_containing("/b/1");
+    fixture.store.create_control_client().add_fault(&fault).await.unwrap();
+    probe_store(&fixture.backend, &SystemEnvironment::new()).await.unwrap();
+    let result = fixture.backend.put("corrupted", vec!["body".into()], PutCondition::None).await;
+    assert!(matches!(result, Err(StoreError::Unproven(_))), "result={result:?}");
+}

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wakedisk_format::{ClusterId, LogDescriptor, LogState};
-use wakedisk_store::Class;
+use wakedisk_store::{Capabilities, Class, probe_store};
 
-use super::Engine;
+use super::{Dependencies, Engine};
 use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor, read_or_create_cluster_id};
-use crate::config::EngineConfig;
+use crate::config::{EngineConfig, StartKind};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 
@@ -26,6 +26,18 @@ impl Engine {
     /// Returns whether this host writes format 5, as every host does before a finalization changes any head.
     pub fn is_format_5_written(&self) -> bool {
         self.gate.get_known_stage() > FormatStage::Compatible
+    }
+}
+
+/// Every start checks the store, which also configures its client. A host with guests waits for the end of an outage.
+pub(super) async fn check_store(start_kind: StartKind, dependencies: &Dependencies) -> Result<Capabilities> {
+    loop {
+        match probe_store(&*dependencies.backend, &*dependencies.environment).await {
+            Err(error) if error.is_outage() && start_kind != StartKind::WithoutGuests => {
+                tracing::warn!(%error, "the start waits for the store");
+            }
+            result => return result.map_err(|error| EngineError::Store(error.to_string())),
+        }
     }
 }
 

@@ -82,7 +82,7 @@ impl Engine {
     pub(super) async fn wait_for_log(&self) {
         let log = self.logs.wait_for_active().await;
         // After a crash, the group opens while this process takes over the previous one's log.
-        if self.config.known_capabilities.is_some() {
+        if self.config.has_waiting_guests() {
             return;
         }
         _ = timeout(

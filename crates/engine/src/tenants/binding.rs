@@ -81,7 +81,7 @@ impl BoundStores {
         let key_store = KeyStore::new(backend, master_keys, environment.clone());
         let stores = Self { main_store, key_store, addresses, environment, is_verified: AtomicBool::new(false) };
         match stores.check_at_start(config).await {
-            Err(error) if config.has_waiting_guests => {
+            Err(error) if config.has_waiting_guests() => {
                 tracing::error!(%error, "starting although the key store is unusable, since guests wait");
             }
             result => result?,
@@ -97,11 +97,14 @@ impl BoundStores {
     /// or the loss of the key store must not keep a host from serving other disks, and every use of a setting that it
     /// hides is refused.
     async fn check_at_start(&self, config: &EngineConfig) -> Result<()> {
-        let read_record =
-            self.key_store.read_master_record(if config.has_waiting_guests { RESTART_TIMEOUT } else { START_TIMEOUT });
+        let read_record = self.key_store.read_master_record(if config.has_waiting_guests() {
+            RESTART_TIMEOUT
+        } else {
+            START_TIMEOUT
+        });
         let (binding, record) = match try_join!(self.read_binding(), read_record) {
             Ok((Some(binding), Some(record))) => (binding, Some(record)),
-            Ok(_) if config.has_waiting_guests => return Ok(()),
+            Ok(_) if config.has_waiting_guests() => return Ok(()),
             Ok(_) => match self.bind_store().await {
                 Err(error @ EngineError::Store(_)) => {
                     tracing::info!(%error, "this host cannot initialize the key store");
@@ -127,7 +130,7 @@ impl BoundStores {
             record => self.key_store.check_master_keys(&record?)?,
         }
         // With waiting guests, `reconcile_stores` does this in the background.
-        if self.is_bound_copy(&binding) || config.has_waiting_guests {
+        if self.is_bound_copy(&binding) || config.has_waiting_guests() {
             return Ok(());
         }
         match self.announce_copy().await {

@@ -17,7 +17,6 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use wakedisk_engine::AttachmentId;
 use wakedisk_journal::{Budget, MappedFile, Origin, WriteJournal, read_boot_id};
-use wakedisk_store::Capabilities;
 
 use crate::export::crash_attribution::JOURNAL_EXTENSION;
 use crate::export::shared_memory::{SHARED_MEMORY_PATH, create_linked_directory, remove_linked_directory};
@@ -25,7 +24,6 @@ use crate::sockets::ExportDescription;
 
 pub const SAVED_HEADER_EXTENSION: &str = "resume";
 const DIRECTORY_NAME: &str = "journals";
-const STORE_CHECK_FILE_NAME: &str = "store";
 
 /// Needs no fsync: a crash of the machine also ends the guests. Release 0.4.0 leaves the same file, without `boot_id`.
 #[derive(Serialize, Deserialize)]
@@ -88,21 +86,8 @@ impl JournalDirectory {
         create_linked_directory(SHARED_MEMORY_PATH.as_ref(), &link)
     }
 
-    /// Returns what an earlier process of this release, which has not stopped gracefully, found out about `store_name`.
-    pub fn read_capabilities(&self, store_name: &str) -> Option<Capabilities> {
-        let text = fs::read(self.find_directory()?.join(STORE_CHECK_FILE_NAME)).ok()?;
-        let (version, name, capabilities): (String, String, _) = serde_json::from_slice(&text).ok()?;
-        (version == env!("CARGO_PKG_VERSION") && name == store_name).then_some(capabilities)
-    }
-
-    pub fn write_capabilities(&self, store_name: &str, capabilities: Capabilities) -> anyhow::Result<()> {
-        let text = serde_json::to_vec(&(env!("CARGO_PKG_VERSION"), store_name, capabilities))?;
-        Ok(fs::write(self.create_directory()?.join(STORE_CHECK_FILE_NAME), text)?)
-    }
-
     /// Ends a graceful stop. Removes a directory in `/dev/shm` that has no journal.
     pub fn close(&self) -> anyhow::Result<()> {
-        remove_file(&self.get_path().join(STORE_CHECK_FILE_NAME))?;
         Ok(remove_linked_directory(&self.get_path())?)
     }
 

@@ -44,10 +44,10 @@ pub fn create_linked_directory(parent: &Path, link: &Path) -> anyhow::Result<Pat
     Ok(path)
 }
 
-/// Removes `link` and its directory, unless that has any journal.
+/// Removes `link` and its directory, unless that has any journal. Only the files of guests have an extension.
 pub fn remove_linked_directory(link: &Path) -> io::Result<()> {
     let path = fs::read_link(link)?;
-    if fs::read_dir(&path)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == OWNER_FILE_NAME)) {
+    if fs::read_dir(&path)?.all(|entry| entry.is_ok_and(|entry| entry.path().extension().is_none())) {
         fs::remove_dir_all(path).and_then(|()| fs::remove_file(link))?;
     }
     Ok(())

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
+use wakedisk_engine::StartKind;
 use wakedisk_export::SharedFd;
-use wakedisk_store::{S3Backend, SystemEnvironment, probe_store};
+use wakedisk_store::{S3Backend, SystemEnvironment};
 
 use super::credentials::Credentials;
 use super::handover::{Resources, SharedResources};
@@ -47,12 +48,15 @@ pub async fn start_daemon(
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,
     };
-    if inherited.is_none() && !directory.list_journals()?.is_empty() {
-        engine.known_capabilities = directory.journals.read_capabilities(&settings.describe_store());
-        engine.has_waiting_guests = true;
+    if inherited.is_some() {
+        engine.start_kind = StartKind::Upgrade;
+    } else if !directory.list_journals()?.is_empty() {
+        engine.start_kind = StartKind::Restart;
     }
-    let key_store =
-        settings.encryption.load_key_store(&backend, &settings.store, store_options, engine.has_waiting_guests).await?;
+    let key_store = settings
+        .encryption
+        .load_key_store(&backend, &settings.store, store_options, engine.has_waiting_guests())
+        .await?;
     enable_crash_attribution(&directory.journals.get_path())?;
     let sockets = Arc::new(UnixSockets::new(directory, settings.mount_socket.clone()));
     if inherited.is_none() {
@@ -94,25 +98,7 @@ pub async fn start_daemon(
         sockets,
         transport: None,
     };
-    loop {
-        let result = Daemon::start(config.clone(), &tokens.get_host_token(), dependencies.clone()).await;
-        // The predecessor uses the same store, so it is configured correctly.
-        if result.is_ok() || inherited.is_none() || !wait_for_store(&dependencies).await {
-            return result.map(|daemon| (daemon, shared));
-        }
-    }
-}
-
-/// Waits for the end of an outage of the store. Returns false if there was none.
-async fn wait_for_store(DaemonDependencies { backend, environment, .. }: &DaemonDependencies) -> bool {
-    let mut has_waited = false;
-    while let Err(error) = probe_store(&**backend, &**environment).await
-        && error.is_outage()
-    {
-        tracing::warn!(%error, "the upgrade waits for the store");
-        has_waited = true;
-    }
-    has_waited
+    Ok((Daemon::start(config, &tokens.get_host_token(), dependencies).await?, shared))
 }
 
 async fn open_cache(settings: &Settings, storage: Arc<FileStorage>) -> anyhow::Result<Cache> {

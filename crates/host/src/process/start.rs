@@ -64,9 +64,6 @@ pub async fn start_process(args: &HostArgs, signals: &mut TerminationSignals) ->
         tokio::spawn(master_keys::reload_on_change(daemon.clone(), settings.encryption.clone(), key_hangup));
     }
     let (sockets, cache) = (shared.sockets.clone(), shared.cache.clone());
-    let (store_name, capabilities) = (settings.describe_store(), daemon.engine.store().capabilities());
-    // Without the file, the next process checks the store again.
-    drop(sockets.run_job(move |directory| directory.journals.write_capabilities(&store_name, capabilities)).await);
     let control_listener = inherited.map(|resources| resources.control_listener.clone());
     let control = ControlSocket::open(&settings.socket_dir, control_listener, daemon.exports.clone(), shared)?;
     let servers = ServerFactory::new(daemon.clone(), listeners, credentials, has_predecessor);

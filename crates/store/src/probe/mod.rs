@@ -15,6 +15,8 @@ use crate::{Backend, Capabilities, Environment, PutCondition, StoreError};
 
 pub(crate) const PROBE_PREFIX: &str = "probes/";
 const DELETE_ATTEMPT_COUNT: u32 = 4;
+/// A store is refused once this many checks in a row have a race with unproven winners.
+const UNPROVEN_RACE_CHECK_COUNT: u32 = 3;
 
 /// In byte order. A store that lists one directory after the other returns the first key last.
 const LISTED_KEYS: [&str; 3] = [READ_KEY, SWAPPED_KEY, UNCONDITIONAL_KEY];
@@ -42,7 +44,12 @@ pub enum ProbeError {
         "object store does not evaluate {header} atomically: it accepted {accepted_count} simultaneous PUTs of one key, \
          expected 1. Two hosts could hold one disk and lose its flushes"
     )]
-    ConditionNotAtomic { header: &'static str, accepted_count: usize },
+    ConditionNotAtomic {
+        header: &'static str,
+        accepted_count: usize,
+        /// If not, a proxy may have sent all but one of the responses.
+        is_proven: bool,
+    },
     #[error("object store is incompatible: {mismatch} (start-up check of {check})")]
     Incompatible { check: &'static str, mismatch: String },
 }
@@ -129,6 +136,19 @@ impl Probe<'_> {
 
 /// Checks conditional writes and their races, reads, ranges, listings and deletes on scratch keys, in six round trips.
 pub async fn probe_store(
+    backend: &dyn Backend,
+    environment: &(dyn Environment + 'static),
+) -> Result<Capabilities, ProbeError> {
+    for _ in 1..UNPROVEN_RACE_CHECK_COUNT {
+        match run_check(backend, environment).await {
+            Err(ProbeError::ConditionNotAtomic { is_proven: false, .. }) => {}
+            result => return result,
+        }
+    }
+    run_check(backend, environment).await
+}
+
+async fn run_check(
     backend: &dyn Backend,
     environment: &(dyn Environment + 'static),
 ) -> Result<Capabilities, ProbeError> {

@@ -30,6 +30,12 @@ pub(super) struct Version {
     throttled_attempt_count: u32,
 }
 
+struct WinnerCounts {
+    proven: usize,
+    /// Successes that only a read could have proven, which returned another body.
+    unproven: usize,
+}
+
 /// `swap` followed a write of its key at once. `create` was simultaneous, and so shows any throttling of all keys.
 pub(super) fn infer_key_write_interval(swap: &Version, create: &Version) -> Duration {
     let is_limited = swap.throttled_attempt_count >= 2 && create.throttled_attempt_count == 0;
@@ -77,10 +83,11 @@ impl Probe<'_> {
         for attempt in 0..WRITE_ATTEMPT_COUNT {
             prepare_attempt(attempt);
             match send_with_retries("PUT", send_writes).await? {
-                Ok((body, etag, 1)) => return Ok(create_version(body, etag)),
-                Ok((_, _, accepted_count)) => {
+                Ok((body, etag, WinnerCounts { proven: 1, unproven: 0 })) => return Ok(create_version(body, etag)),
+                Ok((_, _, WinnerCounts { proven, unproven })) => {
                     self.check_refusal(key, condition.clone()).await?;
-                    return Err(ProbeError::ConditionNotAtomic { header: condition.get_name(), accepted_count });
+                    let (header, accepted_count) = (condition.get_name(), proven + unproven);
+                    return Err(ProbeError::ConditionNotAtomic { header, accepted_count, is_proven: proven > 1 });
                 }
                 Err(StoreError::PreconditionFailed) => {}
                 Err(error) => return Err(ProbeError::Request { check: "PUT", error }),
@@ -101,7 +108,7 @@ impl Probe<'_> {
         full_key: &str,
         bodies: &[Bytes],
         condition: &PutCondition,
-    ) -> Result<(Bytes, ETag, usize), StoreError> {
+    ) -> Result<(Bytes, ETag, WinnerCounts), StoreError> {
         let put_body = async |body: Bytes| {
             self.backend.put(full_key, vec![body.clone()], condition.clone()).await.map(|etag| (body, etag))
         };
@@ -116,7 +123,8 @@ impl Probe<'_> {
                         }
                     };
                     _ = timeout(STRAGGLER_TIMEOUT, wait_for_others).await;
-                    return Ok((body, etag, accepted_count + errors.into_iter().filter(is_overwritten).count()));
+                    let unproven = errors.into_iter().filter(is_overwritten).count();
+                    return Ok((body, etag, WinnerCounts { proven: accepted_count, unproven }));
                 }
                 Err(error) => errors.push(error),
             }

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::http_client::MAX_DOCUMENT_SIZE;
 use super::responses::{
-    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, is_wrong_checksum_echoed, require_proof,
+    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, is_wrong_checksum_refused, require_proof,
     verify_deletion, verify_get, verify_listing, verify_put,
 };
 use super::signing::BucketClient;
@@ -42,8 +42,10 @@ pub(super) struct Bucket {
     pub get_headers: HeaderMap,
     /// A directory bucket of S3 Express One Zone.
     pub is_zonal: bool,
-    /// The store has echoed a wrong checksum, so its echo does not prove that it has the body.
+    /// The store has not refused a wrong checksum, so its echo does not prove that it has the body.
     pub echoes_unverified_checksums: AtomicBool,
+    /// The response to a PUT has proven it, so one without that proof is not the store's.
+    pub has_write_proofs: AtomicBool,
 }
 
 /// A media type that no other request has. It also keeps a caching proxy from answering.
@@ -114,7 +116,7 @@ impl Bucket {
     pub async fn test_upload_checksum(&self, key: &str) -> Result<(), StoreError> {
         let wrong_checksum = compute_checksum(&["another body".into()]);
         let response = self.send_put(key, "body".into(), &wrong_checksum, &[]).await?;
-        if is_wrong_checksum_echoed(&response, &wrong_checksum)? {
+        if !is_wrong_checksum_refused(&response)? {
             tracing::info!(bucket = self.url, "the object store does not verify {CHECKSUM_HEADER}");
             self.echoes_unverified_checksums.store(true, Relaxed);
         }
@@ -158,6 +160,7 @@ impl Bucket {
         let (etag, has_echo) = verify_put(&response, &checksum)?;
         let is_proven = has_echo && !self.echoes_unverified_checksums.load(Relaxed);
         if is_proven || compute_md5(payload).await.is_some_and(|md5| md5.eq_ignore_ascii_case(&etag.0)) {
+            self.has_write_proofs.store(true, Relaxed);
             return Ok(etag);
         }
         let stored_etag = match self.get_object(key, None, proofs).await {
@@ -165,7 +168,9 @@ impl Bucket {
             Err(StoreError::NotFound) => None,
             Err(error) => return Err(error.into_transient()),
         };
-        require_proof(&response, stored_etag.is_some(), UNCONFIRMED_WRITE_DEFECT)?;
+        let defect =
+            if self.has_write_proofs.load(Relaxed) { "does not prove its write" } else { UNCONFIRMED_WRITE_DEFECT };
+        require_proof(&response, stored_etag.is_some(), defect)?;
         Ok(stored_etag.unwrap_or(etag))
     }
 

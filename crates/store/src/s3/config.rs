@@ -52,7 +52,15 @@ pub(super) fn configure_bucket(
         tracing::warn!(bucket_name, "a zonal bucket uses its default encryption instead of AWS_SERVER_SIDE_ENCRYPTION");
         (put_headers, get_headers) = Default::default();
     }
-    Ok(Bucket { client, url, put_headers, get_headers, is_zonal, echoes_unverified_checksums: false.into() })
+    Ok(Bucket {
+        client,
+        url,
+        put_headers,
+        get_headers,
+        is_zonal,
+        has_write_proofs: false.into(),
+        echoes_unverified_checksums: false.into(),
+    })
 }
 
 fn get_client_options(options: &S3Options) -> ClientOptions {

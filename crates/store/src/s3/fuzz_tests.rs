@@ -129,6 +129,7 @@ async fn parse_response(response: Response) -> Vec<&'static str> {
         get_headers: Default::default(),
         is_zonal: false,
         echoes_unverified_checksums: false.into(),
+        has_write_proofs: false.into(),
     };
     let (proofs, mut accepted) = (Proofs { echoes_nonce: false, ..Proofs::ALL }, Vec::new());
 

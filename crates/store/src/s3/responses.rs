@@ -196,6 +196,9 @@ pub(super) fn classify_failure(response: &Response) -> StoreError {
         (304 | 409 | 412, _) => StoreError::PreconditionFailed,
         (416, _) => StoreError::InvalidRange,
         (429, _) => StoreError::Throttled,
+        (404, Some(error)) if error.code == "NoSuchKey" => {
+            create_unproven_error(response, "reports an absent key, which the request did not ask for")
+        }
         (status, Some(error)) => classify_error_document(status, &error),
         (status @ 400..=498, None) if !matches!(status, 404 | 408) => {
             StoreError::Rejected(format!("{}, from a proxy or another server", describe_response(response)))
@@ -286,15 +289,13 @@ pub(super) fn verify_put(response: &Response, checksum: &str) -> Result<(ETag, b
     Ok((get_etag(response)?, echoed_checksum.is_some()))
 }
 
-/// Checks the response to a PUT whose `wrong_checksum` is not that of its body.
-pub(super) fn is_wrong_checksum_echoed(response: &Response, wrong_checksum: &str) -> Result<bool, StoreError> {
+/// Checks the response to a PUT whose checksum is not that of its body.
+pub(super) fn is_wrong_checksum_refused(response: &Response) -> Result<bool, StoreError> {
     let code = parse_document::<ErrorDocument>(response, "Error").map(|error| error.code);
     match (response.status(), code.as_deref()) {
-        (StatusCode::OK, None) => {
-            get_etag(response).map(|_| get_header(response, CHECKSUM_HEADER) == Some(wrong_checksum))
-        }
+        (StatusCode::OK, None) => get_etag(response).map(|_| false),
         // Stores differ in the code for a mismatch.
-        (StatusCode::BAD_REQUEST, Some(code)) if code != "RequestTimeout" => Ok(false),
+        (StatusCode::BAD_REQUEST, Some(code)) if code != "RequestTimeout" => Ok(true),
         _ => Err(classify_failure(response).into_transient()),
     }
 }

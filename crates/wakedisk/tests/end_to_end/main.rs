@@ -46,6 +46,7 @@ mod restart;
 mod running_hosts;
 mod signals;
 mod sqlite;
+mod start_checks;
 mod storage_class;
 mod store_faults;
 mod store_transport;

@@ -92,7 +92,8 @@ async fn move_of_the_key_store_loses_no_key_and_undoes_no_destruction() {
     old.engine.tenants.destroy_tenant(&erased, id).await.unwrap();
 
     assert_key_unavailable(try_start_host(&incomplete).await, "is an incomplete copy");
-    let restarted = incomplete.start_configured_host(|config| config.has_waiting_guests = true).await;
+    let restarted =
+        incomplete.start_configured_host(|config| config.start_kind = wakedisk_engine::StartKind::Restart).await;
     assert_key_unavailable(restarted.engine.tenants.adopt_key_store(None).await, "is an incomplete copy");
     restarted.process.crash();
     let new = moved.start_host().await;
