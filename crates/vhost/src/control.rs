@@ -22,6 +22,7 @@ use wakedisk_export::SharedFd;
 use wakedisk_export::Spawner;
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
+use crate::descriptors::{Notifier, accept_event_file, check_memory_file};
 use crate::inflight::InflightRegion;
 use crate::memory::{MAX_REGION_COUNT, MemoryTable};
 use crate::memory_fault::MemoryFault;
@@ -159,6 +160,7 @@ impl Controller {
             budget: self.budget.clone(),
             cancellation: self.cancellation.clone(),
             is_write_through: self.features & 1 << VIRTIO_BLK_F_FLUSH == 0,
+            notifier: Notifier::get_shared().map_err(Error::ReqHandlerError)?,
             kick,
             call: ring.call.clone().map(|call| call.0),
         };
@@ -237,6 +239,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
         files: Vec<File>,
         _postcopy_listening: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
+        files.iter().try_for_each(check_memory_file).map_err(Error::ReqHandlerError)?;
         self.update_device(|controller| {
             controller.memory.clear_regions();
             regions.iter().zip(files).try_for_each(|(region, file)| controller.memory.add_region(region, file))
@@ -254,6 +257,7 @@ impl VhostUserBackendReqHandlerMut for Controller {
         file: File,
         _postcopy_listening: Option<bool>,
     ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        check_memory_file(&file).map_err(Error::ReqHandlerError)?;
         self.update_device(|controller| controller.memory.add_region(region, file)).map(|()| None)
     }
 
@@ -295,11 +299,13 @@ impl VhostUserBackendReqHandlerMut for Controller {
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or(Error::InvalidOperation("a queue needs a kick descriptor"))?;
-        self.update_ring(index.into(), |ring| ring.kick = Some(SharedFd::new(SharedFd::set_close_on_exec(file))))
+        let kick = accept_event_file(file).map_err(Error::ReqHandlerError)?;
+        self.update_ring(index.into(), |ring| ring.kick = Some(kick))
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
-        self.update_ring(index.into(), |ring| ring.call = file.map(SharedFd::set_close_on_exec).map(SharedFd::new))
+        let call = file.map(accept_event_file).transpose().map_err(Error::ReqHandlerError)?;
+        self.update_ring(index.into(), |ring| ring.call = call)
     }
 
     fn set_vring_err(&mut self, _index: u8, _file: Option<File>) -> Result<()> {

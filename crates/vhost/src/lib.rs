@@ -1,11 +1,11 @@
 //! A vhost-user-blk server for any [`BlockDevice`](wakedisk_block::BlockDevice), and a client that is one.
 //!
-//! The guest is untrusted. The VMM is trusted as far as the protocol requires: it supplies the memory files and event
-//! descriptors, and can crash the server by truncating a memory file.
+//! Neither the guest nor the VMM is trusted: either can fail only its own connection.
 
 mod client;
 mod config;
 mod control;
+mod descriptors;
 mod inflight;
 mod memory;
 mod memory_fault;

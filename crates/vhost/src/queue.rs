@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::future::poll_fn;
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
@@ -23,6 +23,7 @@ use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestMemoryMmap;
 use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, spawn_task};
 
+use crate::descriptors::Notifier;
 use crate::inflight::{InflightTable, RecoveredRing};
 use crate::memory_fault::{MemoryFault, RegionGuard};
 use crate::request::{Disk, Failure, Operation, Request, UntrackedGap, execute_operation};
@@ -49,6 +50,7 @@ pub struct QueueSetup {
     /// Fails the requests in flight once the VMM has hung up.
     pub cancellation: CancellationToken,
     pub is_write_through: bool,
+    pub notifier: &'static Notifier,
     pub kick: Arc<File>,
     pub call: Option<Arc<File>>,
 }
@@ -370,6 +372,6 @@ impl Worker {
     }
 
     fn write_call(&self) -> io::Result<()> {
-        self.setup.call.as_deref().map_or(Ok(()), |mut call| call.write_all(&1u64.to_ne_bytes()))
+        self.setup.call.as_deref().map_or(Ok(()), |call| self.setup.notifier.signal_event(call))
     }
 }

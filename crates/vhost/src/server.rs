@@ -27,6 +27,7 @@ use wakedisk_export::{
 
 use crate::URI_SCHEME;
 use crate::control::Controller;
+use crate::descriptors::Notifier;
 use crate::request::Disk;
 use crate::session::{DeviceConfig, Session};
 
@@ -82,6 +83,8 @@ impl Server {
         device: Arc<dyn BlockDevice>,
         predecessor: Option<DetachedServer<Session>>,
     ) -> io::Result<Self> {
+        // The wake reports this failure to its client, whereas a VMM would only see its connection close.
+        Notifier::get_shared()?;
         let disk = Arc::new(Disk::new(device, serial));
         let export = Arc::new(Export {
             disk,
@@ -295,15 +298,17 @@ fn handle_burst(
         // The vhost crate neither sends configuration changes on this channel nor reveals its descriptor.
         let (request, mut descriptors) = receive_with_descriptors(stream, RecvFlags::PEEK)?;
         let request = FrontendReq::try_from(u32::from_ne_bytes(request)).ok();
-        match request {
-            Some(FrontendReq::SET_BACKEND_REQ_FD) => *export.backend_channel.lock() = descriptors.pop(),
-            Some(FrontendReq::GET_CONFIG) => export.reported_size.store(export.disk.device.size(), Relaxed),
-            _ => {}
+        if request == Some(FrontendReq::GET_CONFIG) {
+            export.reported_size.store(export.disk.device.size(), Relaxed);
         }
         handler.handle_request().map_err(|error| match error {
             Error::Disconnected | Error::SocketBroken(_) => io::ErrorKind::UnexpectedEof.into(),
             error => io::Error::other(error),
         })?;
+        if request == Some(FrontendReq::SET_BACKEND_REQ_FD) {
+            // The handler has verified that it is a socket. The previous one is closed without the lock.
+            let _previous_channel = std::mem::replace(&mut *export.backend_channel.lock(), descriptors.pop());
+        }
         // QEMU ignores a notification while the device is stopped, and does not read the size when it reconnects.
         if request == Some(FrontendReq::SET_VRING_KICK)
             && export.reported_size.load(Relaxed) != export.disk.device.size()

@@ -76,7 +76,7 @@ pub type Buffer = (u64, u32, bool);
 
 impl Guest {
     pub fn new(queue_count: u64) -> Self {
-        let memory_file = Arc::new(tempfile::tempfile().unwrap());
+        let memory_file = Arc::new(tempfile::tempfile_in("/dev/shm").unwrap());
         memory_file.set_len(MEMORY_SIZE).unwrap();
         let range =
             (GuestAddress(0), MEMORY_SIZE.strict_as::<usize>(), Some(FileOffset::from_arc(memory_file.clone(), 0)));

@@ -1,6 +1,7 @@
 //! Draining, reconnection, exclusive access and limits.
 
 use std::io::{ErrorKind, Read, Write};
+use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd};
 use std::os::unix::net::UnixStream;
 use std::thread::sleep;
 use std::time::Duration;
@@ -124,6 +125,35 @@ fn refuses_memory_beyond_the_end_of_its_file() {
     let frontend = guest.connect(&fixture.socket_path, 0).unwrap();
     assert!(frontend.set_mem_table(&[VhostUserMemoryRegionInfo { mmap_offset: 4096, ..guest.get_region() }]).is_err());
     guest.connect(&fixture.socket_path, 0).unwrap();
+}
+
+#[test]
+fn full_blocking_call_descriptor_stalls_no_thread() {
+    let fixture = Fixture::new(MemoryDevice::new(SIZE));
+    let mut guest = Guest::new(1);
+    guest.queues[0].call = EventFd::new(0).unwrap();
+    guest.queues[0].call.write(u64::MAX - 1).unwrap();
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    // More notifications than the kernel keeps completions for.
+    for _ in 0..5000 {
+        assert_eq!(guest.queues[0].execute_request(VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+    }
+    assert_eq!(guest.queues[0].call.read().unwrap(), u64::MAX);
+}
+
+#[test]
+fn refuses_descriptors_whose_use_could_wait_for_another_process() {
+    let (fixture, guest) = (Fixture::new(MemoryDevice::new(SIZE)), Guest::new(1));
+    let connect = || guest.connect(&fixture.socket_path, 0).unwrap();
+    let file = std::fs::File::options().read(true).write(true).open("/dev/zero").unwrap();
+    let region = VhostUserMemoryRegionInfo { mmap_handle: file.as_raw_fd(), ..guest.get_region() };
+    assert!(connect().set_mem_table(&[region]).is_err());
+    let descriptor = UnixStream::pair().unwrap().0.into_raw_fd();
+    // SAFETY: the descriptor has no other owner.
+    let socket = unsafe { EventFd::from_raw_fd(descriptor) };
+    assert!(connect().set_vring_call(0, &socket).is_err());
+    assert!(connect().set_vring_kick(0, &socket).is_err());
+    connect();
 }
 
 #[test]

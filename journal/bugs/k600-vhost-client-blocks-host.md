@@ -1,0 +1,21 @@
+# K600: one vhost-user client stopped every guest of its host
+
+**Found by** an independent test of the guest protocols. The call descriptor of each queue was a blocking eventfd with a full counter.
+
+**Cause.** The threads that serve all guests used whatever descriptors a VMM supplied: a `write` to the call descriptor, `epoll_ctl` on the kick descriptor,
+page faults on the memory file, and the `close` of each. On a FUSE file, each of them waits for that file's server.
+
+**Fix.** The connection's own thread refuses a kick or call descriptor that is no eventfd, and memory that is not in a tmpfs or hugetlbfs. Neither check calls a filesystem.
+The notification channel is kept only once it is known to be a socket. Notifications go through Linux AIO (`IOCB_FLAG_RESFD`), whose increment never waits.
+
+| Rejected | Why |
+|---|---|
+| Setting `O_NONBLOCK`, or a `poll` before the `write` | The VMM shares the flag and the counter, and can change either between two calls |
+| A thread for each connection | It would allow any memory file, but replaces the executor that the flush latency depends on |
+| Allowing local filesystems | `fstatfs` calls a FUSE server, and a local filesystem can be on a device that hangs |
+
+**Not covered.** The kernel closes descriptors that arrive unasked on any Unix socket in the receiving thread, and a TCP socket with `SO_LINGER` can delay that. This was read, not tried.
+
+**Cost.** A VMM with memory in a file on a disk is refused, unless an upgrade has handed it over.
+
+**Tests.** `full_blocking_call_descriptor_stalls_no_thread` and `refuses_descriptors_whose_use_could_wait_for_another_process`. Both were seen to fail without the fix.
