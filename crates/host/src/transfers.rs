@@ -1,6 +1,6 @@
 //! The imports that run on this host, and the bound on the memory of all transfers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,11 +23,19 @@ const MAX_DATA_REQUEST_COUNT_PER_PRINCIPAL: usize = 12;
 /// An import without a request for this long has lost its client.
 const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
+pub struct ImportPermit {
+    admitted_at: Instant,
+    _host_permit: OwnedSemaphorePermit,
+    /// All imports of a principal share this, which counts them.
+    _principal: Arc<Principal>,
+}
+
 struct RunningImport {
     import: Arc<Import>,
+    registered_at: Instant,
     /// When its latest request ended. Each running request has a reference.
     used_at: Arc<Mutex<Instant>>,
-    _permit: OwnedSemaphorePermit,
+    _permit: ImportPermit,
 }
 
 impl RunningImport {
@@ -64,6 +72,7 @@ pub struct DataPermit {
 pub struct Transfers {
     imports: Mutex<HashMap<String, RunningImport>>,
     import_permits: Arc<Semaphore>,
+    importing_principals: Mutex<BTreeSet<Arc<Principal>>>,
     data_requests: Arc<Semaphore>,
     data_requests_by_principal: Mutex<BTreeMap<Principal, Arc<Semaphore>>>,
 }
@@ -73,6 +82,7 @@ impl Default for Transfers {
         Self {
             imports: Mutex::default(),
             import_permits: Semaphore::new(MAX_IMPORT_COUNT).into(),
+            importing_principals: Mutex::default(),
             data_requests: Semaphore::new(MAX_DATA_REQUEST_COUNT).into(),
             data_requests_by_principal: Mutex::default(),
         }
@@ -91,11 +101,25 @@ impl Transfers {
         DataPermit { _permits: permits.map(|permit| permit.expect("the semaphore is never closed")) }
     }
 
-    pub fn admit_import(&self) -> HostResult<OwnedSemaphorePermit> {
-        self.import_permits.clone().try_acquire_owned().map_err(|_| {
+    /// A principal with only some disks gets at most half of the imports that the others leave.
+    pub fn admit_import(&self, principal: &Principal) -> HostResult<ImportPermit> {
+        let mut principals = self.importing_principals.lock();
+        principals.retain(|principal| Arc::strong_count(principal) > 1);
+        let import_count = principals.get(principal).map_or(0, |principal| Arc::strong_count(principal) - 1);
+        let free_count = self.import_permits.available_permits();
+        if matches!(principal, Principal::Disks { .. }) && free_count > 0 && import_count >= free_count {
+            let message = format!(
+                "this token runs {import_count} imports on the host, which keeps the remaining {free_count} for others"
+            );
+            return Err(HostError::new(ErrorKind::HostUnavailable, message));
+        }
+        let host_permit = self.import_permits.clone().try_acquire_owned().map_err(|_| {
             let message = format!("the host has reached its limit of {MAX_IMPORT_COUNT} imports");
             HostError::new(ErrorKind::HostUnavailable, message)
-        })
+        })?;
+        let principal = principals.get(principal).cloned().unwrap_or_else(|| Arc::new(principal.clone()));
+        principals.insert(principal.clone());
+        Ok(ImportPermit { admitted_at: Instant::now(), _host_permit: host_permit, _principal: principal })
     }
 
     /// Fails unless the import's disk is within the scope of `principal`.
@@ -124,12 +148,21 @@ impl Transfers {
     pub fn register_import(
         self: &Arc<Self>,
         import: Import,
-        permit: OwnedSemaphorePermit,
+        permit: ImportPermit,
         environment: &Arc<dyn Environment>,
     ) -> String {
         let (transfers, id) = (self.clone(), import.get_disk_id());
         let used_at = Arc::new(Mutex::new(Instant::now()));
-        self.imports.lock().insert(id.clone(), RunningImport { import: import.into(), used_at, _permit: permit });
+        {
+            let mut imports = self.imports.lock();
+            // It has cancelled the earlier imports of its name, but may have lost against a simultaneous one.
+            imports.retain(|_, running| {
+                running.import.get_disk_name() != import.get_disk_name() || running.registered_at >= permit.admitted_at
+            });
+            let registered_at = Instant::now();
+            imports
+                .insert(id.clone(), RunningImport { import: import.into(), registered_at, used_at, _permit: permit });
+        }
         let task_id = id.clone();
         environment.spawn(async move {
             let get_entry = || {

@@ -32,6 +32,9 @@ pub struct BypassGuard<'a>(&'a Limiter);
 impl Drop for BypassGuard<'_> {
     fn drop(&mut self) {
         self.0.bypass_count.fetch_sub(1, Ordering::SeqCst);
+        let mut state = self.0.state.lock();
+        let parent_horizons = state.parents.iter().map(|parent| parent.state.lock().get_horizon());
+        state.next_bypass_at = parent_horizons.fold(state.get_horizon(), Instant::max);
     }
 }
 
@@ -41,18 +44,36 @@ struct State {
     iops_horizon: Instant,
     /// The same for the bandwidth limit.
     bandwidth_horizon: Instant,
+    /// When the limits would have admitted the requests of the latest temporary bypass.
+    next_bypass_at: Instant,
     /// The limiters that this one shares with other disks. Each request passes them too.
     parents: Arc<[Arc<Limiter>]>,
 }
 
 impl State {
     fn new(limits: Limits) -> Self {
-        Self { limits, iops_horizon: Instant::now(), bandwidth_horizon: Instant::now(), parents: Arc::default() }
+        let now = Instant::now();
+        Self { limits, iops_horizon: now, bandwidth_horizon: now, next_bypass_at: now, parents: Arc::default() }
+    }
+
+    fn get_horizon(&self) -> Instant {
+        self.iops_horizon.max(self.bandwidth_horizon)
+    }
+
+    /// Keeps the requests and bytes that the horizons stand for.
+    fn change_limits(&mut self, now: Instant, limits: Limits) {
+        let convert_horizon = |horizon: Instant, old_rate: Option<NonZeroU64>, new_rate: Option<NonZeroU64>| {
+            let ratio = old_rate.zip(new_rate).map_or(0.0, |(old, new)| old.get() as f64 / new.get() as f64);
+            now + Duration::saturating_from_secs_f64(horizon.saturating_duration_since(now).as_secs_f64() * ratio)
+        };
+        self.iops_horizon = convert_horizon(self.iops_horizon, self.limits.iops, limits.iops);
+        self.bandwidth_horizon = convert_horizon(self.bandwidth_horizon, self.limits.bandwidth, limits.bandwidth);
+        self.limits = limits;
     }
 
     /// How long a request must wait at `now`. A request's own cost delays only its successors.
     fn get_delay(&self, now: Instant) -> Duration {
-        self.iops_horizon.max(self.bandwidth_horizon).saturating_duration_since(now + BURST_DURATION)
+        self.get_horizon().saturating_duration_since(now + BURST_DURATION)
     }
 
     fn charge_request(&mut self, now: Instant, byte_count: usize) {
@@ -85,7 +106,7 @@ impl Limiter {
     pub fn set_limits(&self, limits: Limits) {
         let mut state = self.state.lock();
         if state.limits != limits {
-            *state = State { parents: state.parents.clone(), ..State::new(limits) };
+            state.change_limits(Instant::now(), limits);
             self.publish_change(&state);
         }
     }
@@ -110,10 +131,14 @@ impl Limiter {
         state.parents.iter().map(|parent| parent.get_limits()).fold(state.limits, lower)
     }
 
-    /// Until the result is dropped, [`Self::acquire`] delays no request, and charges only the parents. The limits stay as they are.
-    pub fn begin_bypass(&self) -> BypassGuard<'_> {
-        self.bypass_permanently();
-        BypassGuard(self)
+    /// Until the result is dropped, [`Self::acquire`] delays no request, but charges each. Returns `None` until the limits
+    /// have caught up with the previous bypass, or repeated ones would lift them.
+    pub fn begin_bypass(&self) -> Option<BypassGuard<'_>> {
+        let is_allowed = self.state.lock().next_bypass_at <= Instant::now() + BURST_DURATION;
+        is_allowed.then(|| {
+            self.bypass_permanently();
+            BypassGuard(self)
+        })
     }
 
     pub fn bypass_permanently(&self) {
@@ -163,9 +188,7 @@ impl Limiter {
             // A bypassed request counts too, or repeated sleeps would lift a quota.
             parent.charge_request(byte_count);
         }
-        if !self.is_bypassed() {
-            self.state.lock().charge_request(Instant::now(), byte_count);
-        }
+        self.state.lock().charge_request(Instant::now(), byte_count);
         has_waited
     }
 
@@ -267,7 +290,9 @@ mod tests {
         let (milliseconds, bypass) = tokio::join!(measure_milliseconds(&limiter, 100, 0), start_bypass);
         assert_eq!(milliseconds, 5);
         drop(bypass);
-        assert_eq!(measure_milliseconds(&limiter, 1, 0).await, 895);
+        assert!(limiter.begin_bypass().is_none());
+        assert_eq!(measure_milliseconds(&limiter, 1, 0).await, 99_895);
+        assert!(limiter.begin_bypass().is_some());
     }
 
     #[tokio::test(start_paused = true)]
@@ -280,6 +305,16 @@ mod tests {
         disks[0].bypass_permanently();
         assert_eq!(measure_milliseconds(&disks[0], 100, 0).await, 0);
         assert_eq!(measure_milliseconds(&disks[1], 1, 0).await, 1010);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn change_of_limits_keeps_the_amount_that_is_owed() {
+        let limiter = create_limiter(0, 1000);
+        limiter.charge_request(10_000);
+        for bandwidth in [999, 1000, 2000] {
+            limiter.set_limits(Limits { iops: NonZeroU64::new(bandwidth), bandwidth: NonZeroU64::new(bandwidth) });
+        }
+        assert_eq!((measure_milliseconds(&limiter, 1, 1).await + 5) / 10, 490);
     }
 
     #[tokio::test(start_paused = true)]

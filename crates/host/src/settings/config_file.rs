@@ -146,7 +146,13 @@ fn accepts_list(key: &str) -> bool {
 
 /// Returns the file's values as text, by flag name.
 fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, String>> {
-    let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
+    let file_text = std::fs::read_to_string(path)?;
+    // The error's own text quotes the line, which may have a misplaced secret.
+    let table: toml::Table = file_text.parse().map_err(|error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + file_text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        anyhow::anyhow!("TOML parse error at line {line_number}: {}", error.message())
+    })?;
     let mut values = BTreeMap::new();
     for (key, value) in table {
         let text = match value {
@@ -200,6 +206,14 @@ mod tests {
         assert_eq!((settings.cache_size, settings.limits.disk_iops.unwrap().get()), (2 << 30, 5000));
         assert_eq!((settings.name.unwrap().as_str(), settings.socket_dir.to_str().unwrap()), ("flag", "run"));
         assert_eq!(settings.limits.max_awake_disks, 4096);
+    }
+
+    #[test]
+    fn syntax_error_names_its_line_without_quoting_it() {
+        for line in ["WAKEDISK_TOKEN=s3cret", "token = s3cret", "s3cret host", r#"[{"token": "s3cret"}]"#] {
+            let message = format!("{:#}", load_settings(&format!("{REQUIRED}{line}\n"), &[]).err().unwrap());
+            assert!(message.contains("line 5") && !message.contains("s3cret"), "{message}");
+        }
     }
 
     #[test]

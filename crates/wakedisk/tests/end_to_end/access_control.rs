@@ -261,3 +261,17 @@ async fn gc_over_tls_gives_no_shard_to_a_cleartext_host() {
         assert_eq!(examined_count > 0.0, has_shard, "api_url={api_url} examined_count={examined_count}");
     }
 }
+
+#[tokio::test]
+async fn scoped_token_leaves_imports_to_others_and_its_cancelled_ones_do_not_count() {
+    let (fixture, client) = crate::audit::start_audited_hosts("json").await;
+    let begin_import = async |client: &Client, name: String| client.begin_import(&name, 4096).await;
+    for _ in 0..70 {
+        begin_import(&client, "a.repeated".to_owned()).await.unwrap();
+    }
+    let other_client = Client::new(client.api_url(), "b-token").unwrap();
+    let imports = (0..70).map(|index| begin_import(&other_client, format!("b.{index}")));
+    assert_eq!(futures::future::join_all(imports).await.iter().flatten().count(), 32);
+    begin_import(&client, "a.other".to_owned()).await.unwrap();
+    begin_import(fixture.get_host(0).client(), "admin".to_owned()).await.unwrap();
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde_json::{Value, json};
-use wakedisk_api::{Client, CreateRequest, ErrorKind, ExportRequest, WakeRequest};
+use wakedisk_api::{Client, CreateRequest, ErrorKind, ExportRequest, ForkRequest, WakeRequest};
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
 use wakedisk_dev_store::Settings;
 
@@ -14,7 +14,7 @@ use crate::http_api::send_request;
 
 static NEXT_MARKER: AtomicU64 = AtomicU64::new(0);
 
-async fn start_audited_hosts(log_format: &str) -> (Fixture, Client) {
+pub async fn start_audited_hosts(log_format: &str) -> (Fixture, Client) {
     let store = StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() });
     let config = ClusterConfig { host_count: 0, store, has_key_store: true, ..ClusterConfig::new(BINARY) };
     let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
@@ -141,4 +141,26 @@ async fn request_for_a_disabled_tenant_is_a_refusal_within_the_limit() {
     assert_eq!(admin.create_disk_with("a.disk", &request).await.unwrap_err().kind, ErrorKind::KeyUnavailable);
     assert_eq!(read_metric(admin, "api_refused_requests_total").await, refused_count + 1.0);
     assert_eq!(client.get_disk_status("a.disk").await.unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[tokio::test]
+async fn failed_request_that_created_a_disk_has_a_line_after_any_number_of_refusals() {
+    let (fixture, client) = start_audited_hosts("json").await;
+    client.create_disk("a.disk", 1 << 16).await.unwrap();
+    let send_refused_requests = async |_| {
+        for _ in 0..20 {
+            assert_eq!(client.get_disk_status("b.disk").await.unwrap_err().kind, ErrorKind::Forbidden);
+        }
+    };
+    let fork_disk = async |index| {
+        send_refused_requests(0).await;
+        let wake = Some(WakeRequest { on: Some("absent".into()), ..Default::default() });
+        let request = ForkRequest { name: format!("a.fork-{index}"), wake, labels: Default::default(), tenant: None };
+        client.fork_disk("a.disk", None, &request).await.unwrap_err();
+    };
+    futures::future::join_all((0..64).map(send_refused_requests)).await;
+    futures::future::join_all((0..8).map(fork_disk)).await;
+    assert_eq!(client.list_all_disks().await.unwrap().len(), 9);
+    let lines = read_audit_lines(&fixture, 0).await;
+    assert_eq!(lines.iter().filter(|line| line["operation"] == "POST /v1/disks/{name}/forks").count(), 8);
 }

@@ -3,6 +3,7 @@
 //! The host that receives a request from its client logs it. A host to which it is forwarded does not.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ const REFUSAL_BURST_COUNT: u32 = 1000;
 const REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The refusals without a line are counted in one line after this long.
 const SUMMARY_DELAY: Duration = Duration::from_secs(10);
-/// Slows a client that exceeds its lines with denied requests. It is far below the timeouts of probes between hosts.
+/// Slows a client that exceeds its budget of refusals. It is far below the timeouts of probes between hosts.
 const FLOOD_DELAY: Duration = Duration::from_millis(100);
 /// These are in characters. A valid name is not truncated.
 const MAX_VALUE_LENGTH: usize = 128;
@@ -41,6 +42,8 @@ const MAX_FIELD_LENGTH: usize = 768;
 pub struct AuditDetails {
     pub token_name: OnceLock<String>,
     pub json_body: OnceLock<Bytes>,
+    /// The token's scope allows the request. From then on, no kind of error proves that it has had no effect.
+    pub is_authorized: AtomicBool,
 }
 
 struct RefusalBudget {
@@ -60,8 +63,8 @@ impl AuditLog {
         Arc::new(Self { daemon, budgets: Mutex::default() })
     }
 
-    /// Counts a refusal, and returns whether it gets a line.
-    fn admit_refusal(self: &Arc<Self>, token_name: Option<&String>) -> bool {
+    /// Counts a refusal, and returns whether it is within the budget of its token.
+    fn admit_refusal(self: &Arc<Self>, token_name: Option<&String>, is_line_required: bool) -> bool {
         self.daemon.metrics.refused_requests.inc();
         let (now, mut budgets) = (Instant::now(), self.budgets.lock());
         let budget = budgets.entry(token_name.cloned());
@@ -69,6 +72,9 @@ impl AuditLog {
         if budget.refilled_at < now + REFUSAL_INTERVAL * REFUSAL_BURST_COUNT {
             budget.refilled_at = now.max(budget.refilled_at) + REFUSAL_INTERVAL;
             return true;
+        }
+        if is_line_required {
+            return false;
         }
         self.daemon.metrics.suppressed_audit_lines.inc();
         budget.suppressed_count += 1;
@@ -85,7 +91,7 @@ impl AuditLog {
     }
 }
 
-/// Returns whether a request that fails with `kind` is known to have had no effect.
+/// Returns whether a failure with `kind` counts against the budget of its token.
 fn is_refusal(kind: ErrorKind) -> bool {
     use ErrorKind::{Conflict, Fenced, HostUnavailable, KeyUnavailable, PeerRefused};
     matches!(kind, HostUnavailable | KeyUnavailable | PeerRefused)
@@ -163,13 +169,16 @@ impl AuditedRequest {
         );
     }
 
-    /// Returns false if the failure exceeds the budget of its token.
+    /// Returns whether the response must be delayed, because the failure exceeds the budget of its token.
     fn record_failure(&self, ApiError { kind, message, .. }: &ApiError) -> bool {
         let has_line = self.is_audited || matches!(kind, ErrorKind::Unauthorized | ErrorKind::Forbidden);
         let is_host_failure = kind.get_http_status() >= 500;
-        if (has_line || is_host_failure) && is_refusal(*kind) && !self.log.admit_refusal(self.details.token_name.get())
-        {
-            return false;
+        let is_line_required = self.is_audited && self.details.is_authorized.load(Relaxed);
+        let is_flood = (has_line || is_host_failure)
+            && is_refusal(*kind)
+            && !self.log.admit_refusal(self.details.token_name.get(), is_line_required);
+        if is_flood && !is_line_required {
+            return is_denial(*kind);
         }
         if is_host_failure {
             tracing::warn!(?kind, token = self.details.token_name.get(), error = message, "API request failed");
@@ -177,7 +186,7 @@ impl AuditedRequest {
         if has_line {
             self.write_line(serde_json::json!(kind).as_str().expect("a kind is a string"), Some(message));
         }
-        true
+        is_flood
     }
 }
 
@@ -212,7 +221,7 @@ pub async fn audit_request(
 
     let response = next.run(request).await;
     let error = response.extensions().get::<ApiError>();
-    let is_flood = error.is_some_and(|error| !audited.record_failure(error) && is_denial(error.kind));
+    let is_flood = error.is_some_and(|error| audited.record_failure(error));
     if std::mem::take(&mut audited.is_audited) && error.is_none() {
         audited.write_line("ok", None);
     }

@@ -117,5 +117,11 @@ pub async fn check_scope(
             }
         },
     };
-    if is_allowed { Ok(next.run(request).await) } else { Err(principal.refuse_request(&format!("{method} {path}"))) }
+    if !is_allowed {
+        return Err(principal.refuse_request(&format!("{method} {path}")));
+    }
+    if let Some(details) = request.extensions().get::<Arc<AuditDetails>>() {
+        details.is_authorized.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+    Ok(next.run(request).await)
 }

@@ -97,7 +97,7 @@ async fn begin_import(
     let name = parse_new_name(&request.name)?;
     principal.check_disk_name(&name)?;
     let tenant = principal.resolve_tenant(parse_tenant(request.tenant.as_deref())?)?;
-    let permit = daemon.transfers.admit_import()?;
+    let permit = daemon.transfers.admit_import(&principal)?;
     let import =
         daemon.run_with_timeout(daemon.engine.begin_tenant_import(&name, request.size, tenant.as_ref())).await?;
     Ok(Json(ImageImport { id: daemon.transfers.register_import(import, permit, &daemon.environment) }))

@@ -97,6 +97,7 @@ impl TokenTable {
         ensure!(has_host_token, "no token has the scope `host`, which requests between hosts need");
         collect_quotas(&entries)?;
         check_tenant_prefixes(&entries)?;
+        check_prefix_separators(&entries)?;
         Ok(Self(entries))
     }
 
@@ -150,6 +151,30 @@ fn check_tenant_prefixes(entries: &[TokenEntry]) -> anyhow::Result<()> {
     }
 }
 
+/// Fails if a prefix covers that of another entry only because it ends within a word, as `team-1` covers `team-10`.
+fn check_prefix_separators(entries: &[TokenEntry]) -> anyhow::Result<()> {
+    let scopes = Vec::from_iter((1_usize..).zip(entries).filter_map(|(number, entry)| match &entry.principal {
+        Principal::Disks { prefix, source_prefixes, tenant } => Some((number, prefix, source_prefixes, tenant)),
+        _ => None,
+    }));
+    let numbers_by_prefix = BTreeMap::from_iter(scopes.iter().map(|(number, prefix, ..)| (prefix.as_str(), number)));
+    let is_word_character = |character: char| character.is_ascii_alphanumeric();
+    for (number, own_prefix, source_prefixes, tenant) in &scopes {
+        // A tenant's token reaches only that tenant's disks under its own prefix.
+        let prefixes = tenant.is_none().then_some(*own_prefix).into_iter().chain(*source_prefixes);
+        for prefix in prefixes.filter(|prefix| prefix.ends_with(is_word_character)) {
+            let later_prefixes = numbers_by_prefix.range(prefix.as_str()..);
+            let mut suffixes = later_prefixes.map_while(|(other, number)| Some((other.strip_prefix(prefix)?, number)));
+            if let Some((_, other_number)) = suffixes.find(|(suffix, _)| suffix.starts_with(is_word_character)) {
+                bail!(
+                    "a prefix of entry {number} also matches the disks of entry {other_number}: end it with '.', '-' or '_'"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Serde's messages for a wrong type or an unknown field quote the input, which may be a token.
 fn describe_json_error(error: serde_json::Error) -> anyhow::Error {
     let message = error.to_string();
@@ -194,6 +219,12 @@ mod tests {
     }
 
     #[test]
+    fn accepts_prefixes_that_nest_at_a_separator() {
+        let scopes = [("a", "prefix=org"), ("b", "prefix=org."), ("c", "prefix=org.team"), ("d", "host")];
+        assert!(TokenTable::from_scopes(&scopes).is_ok());
+    }
+
+    #[test]
     fn refuses_every_proper_prefix() {
         for length in 1..FILE.len() {
             assert!(get_error_message(&FILE[..length]).contains("truncated"), "length={length}");
@@ -234,6 +265,14 @@ mod tests {
                 r#"{"name": "a", "token": "b", "scope": "tenant=a"}, {"name": "c", "token": "d", "scope": "tenant=a prefix=a.a"},
                    {"name": "e", "token": "f", "scope": "tenant=a.b"}"#,
                 "entries 2 and 4 have different tenants",
+            ),
+            (
+                r#"{"name": "a", "token": "b", "scope": "prefix=team-10"}, {"name": "c", "token": "d", "scope": "prefix=team-1"}"#,
+                "entry 3 also matches the disks of entry 2",
+            ),
+            (
+                r#"{"name": "a", "token": "b", "scope": "prefix=a. fork-from=base"}, {"name": "c", "token": "d", "scope": "tenant=baseline"}"#,
+                "entry 2 also matches the disks of entry 3",
             ),
             (r#"{"name": "a", "token": "", "scope": "admin"}"#, "entry 2: the API token must be"),
             (r#"{"name": "a secret", "token": "secret", "scope": "admin"}"#, "its name must be"),
