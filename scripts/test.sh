@@ -27,5 +27,10 @@ if ((EUID != 0)); then
   echo "Skipping the tests that mount filesystems, which need root." >&2
   filter+=' and not test(privileged::)'
 fi
+if (($# == 0)); then
+  # The upgrade tests would build these themselves, but within their timeout.
+  scripts/build-previous-release.sh 0.5.0 >/dev/null
+  scripts/build-previous-release.sh 0.4.0 >/dev/null
+fi
 cargo nextest run --locked --workspace --run-ignored "$run_ignored" --filterset "$filter" "$@"
 (($# > 0)) || cargo test --locked --workspace --doc

@@ -7,6 +7,7 @@ mod log_stores;
 mod minio;
 mod port;
 mod process;
+mod releases;
 mod store;
 
 use std::fs;
@@ -28,6 +29,7 @@ pub use crate::log_stores::{LOG_STORE_BUCKETS, parse_log_store_count};
 pub use crate::minio::Minio;
 pub use crate::port::ReservedPort;
 pub use crate::process::{Process, ResourceUsage};
+pub use crate::releases::build_release;
 use crate::store::Store;
 pub use crate::store::{StoreAccess, StoreConfig};
 

@@ -1,23 +1,27 @@
 //! Moves a bucket that hosts of 0.4.0 have used to format 5. Every step can be repeated, so an interrupted
 //! finalization is resumed by the next one.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{DiskState, Features, GcEntry, Head, LogDescriptor, LogState};
+use wakedisk_format::{DiskKey, DiskState, Features, GcEntry, Head, LogDescriptor, LogState};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
 use crate::bucket::{AuditedKey, FormatStage, KeyRange, PinStore, StoredHead, scan_pages};
 use crate::error::{EngineError, Result};
+use crate::protocol::head::find_interrupted_attachment;
 use crate::util::reread::read_until_confirmed;
 
 const REQUESTER: Requester = Requester { class: Class::Scan, owner: 1 };
 const CONCURRENT_PAGE_COUNT: usize = 16;
 const CONCURRENT_HEAD_COUNT: usize = 1024;
+const MAX_NAMED_DISK_COUNT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than the detection and takeover of a host that has just crashed.
 const HOST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,18 +37,21 @@ pub struct FinalizeReport {
     pub damaged_disk_count: u64,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Finalizer<'a> {
     pub manager: &'a DiskManager,
     pub report: &'a Mutex<FinalizeReport>,
 }
 
-impl Finalizer<'_> {
+impl<'a> Finalizer<'a> {
     pub async fn finalize_bucket(&self) -> Result<()> {
         let gate = &self.manager.gate;
         if gate.read_stage().await? == FormatStage::Finalized {
             self.report.lock().was_finalized = true;
             return Ok(());
         }
+        self.check_hosts().await?;
+        self.check_guests().await?;
         self.check_hosts().await?;
         gate.advance_stage(FormatStage::Finalizing).await?;
         // A starting host reads the stage again after it has opened its log, so it is either awaited here or informed.
@@ -54,23 +61,79 @@ impl Finalizer<'_> {
         gate.advance_stage(FormatStage::Finalized).await
     }
 
-    /// Rule `MigrateBeforeUse`.
-    async fn run_migrations(&self) -> Result<()> {
+    /// Calls `visit_disk` with each head that is not a final tombstone, and `begin_page` with their count in each page.
+    async fn scan_heads(
+        &self,
+        begin_page: impl Fn(usize) + Sync,
+        visit_disk: &(impl Fn(AuditedKey) -> BoxFuture<'a, Result<()>> + Sync),
+    ) -> Result<()> {
         let permits = &Semaphore::new(CONCURRENT_HEAD_COUNT);
-        let migrate_disk = async |row: &AuditedKey| {
+        let visit_row = async |row| {
             let _permit = permits.acquire().await;
-            self.migrate_disk(row).boxed().await
+            visit_disk(row).await
         };
-        let migrate_page = async |range: KeyRange| {
+        let visit_page = async |range: KeyRange| {
             let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range, true).await;
             rows.retain(AuditedKey::needs_read);
-            self.report.lock().disk_count += rows.len() as u64;
-            try_join_all(rows.iter().map(&migrate_disk)).await?;
+            begin_page(rows.len());
+            try_join_all(rows.into_iter().map(&visit_row)).await?;
             // These calls run one at a time, so one for each disk would limit the migration to a disk per round trip.
             self.manager.heads.gc_queue.store_deferred_entries().await;
             Ok(page)
         };
-        scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &migrate_page).await
+        scan_pages(KeyRange::default(), CONCURRENT_PAGE_COUNT, &visit_page).await
+    }
+
+    /// Rule `MigrateBeforeUse`.
+    async fn run_migrations(self) -> Result<()> {
+        let count_disks = |disk_count| self.report.lock().disk_count += disk_count as u64;
+        self.scan_heads(count_disks, &|row| async move { self.migrate_disk(&row).await }.boxed()).await
+    }
+
+    /// Fails if a guest may be waiting for a host that cannot read format 5. A recovered log does not show that its host
+    /// is gone: it may be paused or restarting.
+    async fn check_guests(self) -> Result<()> {
+        let disks = Arc::new(Mutex::new(BTreeSet::new()));
+        let check_disk = |row: AuditedKey| {
+            let disks = disks.clone();
+            let check = async move {
+                if let Some(host_name) = self.find_excluded_holder(&row.key).await? {
+                    disks.lock().insert(format!("{} (host {host_name})", row.key.name));
+                }
+                Ok(())
+            };
+            check.boxed()
+        };
+        self.scan_heads(drop, &check_disk).await?;
+        let disks = disks.lock();
+        if disks.is_empty() {
+            return Ok(());
+        }
+        Err(EngineError::Conflict(format!(
+            "the guests of {} disks may be waiting for hosts that cannot read format 5, and would be ended: {}. Upgrade \
+             those hosts. If they are gone for good, run `wakedisk sleep NAME --discard-unflushed` for each disk",
+            disks.len(),
+            Vec::from_iter(disks.iter().take(MAX_NAMED_DISK_COUNT).cloned()).join(", ")
+        )))
+    }
+
+    /// Returns the host on which the disk's guest may still run, if that host cannot read format 5.
+    async fn find_excluded_holder(&self, key: &DiskKey) -> Result<Option<String>> {
+        let manager = self.manager;
+        let head = match read_until_confirmed(|| manager.heads.read_existing_head(REQUESTER, key), Result::is_ok).await
+        {
+            Ok(stored) if stored.head.state == DiskState::Live && !stored.is_format_5 => stored.head,
+            Ok(_) | Err(EngineError::Damaged(_)) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let interrupted_holder = find_interrupted_attachment(&head).map(|last| last.holder);
+        let Some(holder) = head.suspended_by.or(interrupted_holder) else { return Ok(None) };
+        let is_compatible = match manager.descriptors.read_descriptor(REQUESTER.class, holder.log_id).await {
+            Ok(log) => log.descriptor.features.contains(Features::READS_FORMAT_5),
+            Err(EngineError::Damaged(_)) => false,
+            Err(error) => return Err(error),
+        };
+        Ok((!is_compatible).then_some(holder.host_name))
     }
 
     async fn migrate_disk(&self, row: &AuditedKey) -> Result<()> {

@@ -134,16 +134,13 @@ async fn start_reload_and_upgrade_refuse_every_proper_prefix_of_a_token_file() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn conversion_lets_a_host_of_the_previous_release_be_upgraded_without_an_outage() {
-    let Some(previous_binary) = std::env::var_os("WAKEDISK_PREVIOUS_BINARY") else {
-        assert!(std::env::var_os("CI").is_none(), "WAKEDISK_PREVIOUS_BINARY must be set in CI");
-        return eprintln!("skipped: WAKEDISK_PREVIOUS_BINARY is not set");
-    };
+    let previous_binary = wakedisk_dev_cluster::build_release("0.4.0").unwrap();
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let path = fixture.cluster.directory().join("tokens");
     replace_file(&path, "tenant prefix=agent- # team A\nsecret");
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
     let (original, files) = (fs::read(&path).unwrap(), [("WAKEDISK_TOKEN_FILE", "tokens")]);
-    let host = ConfiguredHost::start(&fixture, &fs::canonicalize(previous_binary).unwrap(), &files).await;
+    let host = ConfiguredHost::start(&fixture, &previous_binary, &files).await;
     let tenant = Client::new(&host.url, "tenant").unwrap();
     tenant.create_disk("agent-1", DISK_SIZE).await.unwrap();
     let attachment = tenant.wake_disk("agent-1", &Default::default()).await.unwrap();

@@ -1,53 +1,73 @@
 //! Hosts of the previous release and of this one in one cluster, and its finalization.
-//!
-//! `WAKEDISK_PREVIOUS_BINARY` is the path that `scripts/build-previous-release.sh` prints.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use tempfile::TempDir;
-use wakedisk_api::{ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, HostState, WakeRequest};
+use wakedisk_api::{
+    ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, HostState, SleepQuery, WakeRequest,
+};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, StoreConfig};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreConfig, build_release};
 use wakedisk_dev_store::Settings;
 
 use crate::fixture::*;
 
 const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
 
-const PREVIOUS_VERSION: &str = "0.4.0";
-const BINARY_VARIABLE: &str = "WAKEDISK_PREVIOUS_BINARY";
+const PREVIOUS_VERSION: &str = "0.5.0";
+/// The last release that cannot use a finalized bucket.
+const UNFINALIZED_VERSION: &str = "0.4.0";
 /// How the previous release refuses an object of a finalized bucket.
 const REFUSAL: &str = "it has format version 5, and this release reads up to version 3";
 
-/// Runs each function `$name` on a new cluster with the main bucket only, and on one with log stores.
+/// Runs each function `$name` on a new cluster that begins with the release `$version`.
 macro_rules! define_tests {
-    ($($name:ident),*) => {
-        define_tests!(@module main_bucket, 0, $($name),*);
-        define_tests!(@module log_stores, 3, $($name),*);
+    ($module:ident, $version:ident, $log_store_count:literal, $log_server_count:literal, [$($name:ident),*]) => {
+        define_tests!(@module $module, $version, $log_store_count, $log_server_count,
+            rolling_upgrade_under_load_survives_a_crash_of_each_release,
+            upgrade_in_place_under_load_keeps_every_guest,
+            forced_wake_keeps_the_other_guests_of_the_previous_release,
+            paused_host_of_the_previous_release_cannot_flush_after_its_recovery,
+            previous_release_recovers_a_host_of_this_one
+            $(, $name)*
+        );
     };
-    (@module $module:ident, $log_store_count:literal, $($name:ident),*) => {
+    (@module $module:ident, $version:ident, $log_store_count:literal, $log_server_count:literal, $($name:ident),*) => {
         mod $module {$(
             #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
             async fn $name() {
-                if let Some(cluster) = super::MixedCluster::start($log_store_count).await {
-                    super::$name(cluster).await;
-                }
+                let configure = |config: &mut super::ClusterConfig| {
+                    (config.log_store_count, config.log_servers.count) = ($log_store_count, $log_server_count);
+                };
+                super::$name(super::MixedCluster::start(super::$version, configure).await).await;
             }
         )*}
     };
 }
 
+define_tests!(main_bucket, PREVIOUS_VERSION, 0, 0, []);
+define_tests!(log_stores, PREVIOUS_VERSION, 3, 0, []);
+define_tests!(log_servers, PREVIOUS_VERSION, 0, 3, []);
 define_tests!(
-    rolling_upgrade_under_load_survives_a_crash_of_each_release,
-    upgrade_in_place_under_load_keeps_every_guest,
-    forced_wake_keeps_the_other_guests_of_the_previous_release,
-    paused_host_of_the_previous_release_cannot_flush_after_its_recovery,
-    previous_release_recovers_a_host_of_this_one,
-    previous_release_cannot_use_a_finalized_bucket,
-    rollback_in_place_works_only_before_the_finalization
+    unfinalized_main_bucket,
+    UNFINALIZED_VERSION,
+    0,
+    0,
+    [
+        previous_release_cannot_use_a_finalized_bucket,
+        rollback_in_place_works_only_before_the_finalization,
+        finalization_waits_for_the_guests_of_a_paused_host
+    ]
+);
+define_tests!(
+    unfinalized_log_stores,
+    UNFINALIZED_VERSION,
+    3,
+    0,
+    [previous_release_cannot_use_a_finalized_bucket, rollback_in_place_works_only_before_the_finalization]
 );
 
 #[derive(Clone, Copy)]
@@ -58,32 +78,35 @@ enum Release {
 
 struct MixedCluster {
     fixture: Fixture,
+    previous_version: &'static str,
     previous_binary: PathBuf,
     /// Holds the symbolic link through which every host is started.
     link_directory: TempDir,
 }
 
 impl MixedCluster {
-    /// Starts a store without hosts, or returns `None` if the previous release is not available.
-    async fn start(log_store_count: usize) -> Option<Self> {
-        let Some(previous_binary) = std::env::var_os(BINARY_VARIABLE) else {
-            assert!(std::env::var_os("CI").is_none(), "{BINARY_VARIABLE} must be set in CI");
-            eprintln!("skipped: {BINARY_VARIABLE} is not set");
-            return None;
-        };
-        let link_directory = tempfile::tempdir().unwrap();
-        let config = ClusterConfig {
+    /// Starts a store, and any log servers with `previous_version`, but no host.
+    async fn start(previous_version: &'static str, configure: impl FnOnce(&mut ClusterConfig)) -> Self {
+        let (previous_binary, link_directory) =
+            (build_release(previous_version).unwrap(), tempfile::tempdir().unwrap());
+        let mut config = ClusterConfig {
             host_binary: link_directory.path().join("wakedisk"),
             host_count: 0,
-            log_store_count,
             host_args: ["--gc-interval=1s", "--gc-grace-period=5s", "--checkpoint-interval=2s"]
                 .map(String::from)
                 .into(),
             store: StoreConfig::InMemory(Settings { latency: "2ms..20ms".parse().unwrap(), ..Settings::default() }),
             ..ClusterConfig::new(BINARY)
         };
+        configure(&mut config);
+        std::os::unix::fs::symlink(&previous_binary, &config.host_binary).unwrap();
         let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
-        Some(Self { fixture, previous_binary: fs::canonicalize(previous_binary).unwrap(), link_directory })
+        Self { fixture, previous_version, previous_binary, link_directory }
+    }
+
+    /// A bucket that the previous release has created is finalized from its start.
+    fn needs_finalization(&self) -> bool {
+        self.previous_version == UNFINALIZED_VERSION
     }
 
     fn install_release(&self, release: Release) {
@@ -202,8 +225,8 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
     cluster.add_hosts(Release::Current, 2).await;
     let (current_guests, current_load) = cluster.start_guests(crashed_current).await;
     let mixed_hosts = [
-        (upgraded, PREVIOUS_VERSION, HostState::Healthy),
-        (crashed_previous, PREVIOUS_VERSION, HostState::Healthy),
+        (upgraded, cluster.previous_version, HostState::Healthy),
+        (crashed_previous, cluster.previous_version, HostState::Healthy),
         (crashed_current, CURRENT_VERSION, HostState::Healthy),
         (survivor, CURRENT_VERSION, HostState::Healthy),
     ];
@@ -235,13 +258,14 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
 
     let final_hosts = [
         (upgraded, CURRENT_VERSION, HostState::Healthy),
-        (crashed_previous, PREVIOUS_VERSION, HostState::Dead),
+        (crashed_previous, cluster.previous_version, HostState::Dead),
         (crashed_current, CURRENT_VERSION, HostState::Dead),
         (survivor, CURRENT_VERSION, HostState::Healthy),
     ];
     wait_until("the end of the upgrade", async || cluster.has_host_list(survivor, &final_hosts).await).await;
     let load = start_load(&resumed_guests).await;
-    assert!(!cluster.get_client(survivor).finalize_bucket(drop).await.unwrap().was_finalized);
+    let report = cluster.get_client(survivor).finalize_bucket(drop).await.unwrap();
+    assert_eq!(report.was_finalized, !cluster.needs_finalization());
     finish_load(&resumed_guests, load).await;
     cluster.assert_bucket_is_intact(survivor).await;
     fixture.take_over(&resumed_guests, survivor).await;
@@ -256,6 +280,8 @@ async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery(clu
     let mut new_guests = cluster.verify_after_recovery(&guests[..1], 1).await;
     cluster.wait_for_release(&guests[1].disk.name, 1).await;
     // Without this, the host would re-attach the disk that nobody has woken.
+    let query = SleepQuery { discard_unflushed: true, ..SleepQuery::default() };
+    cluster.get_client(1).sleep_attachment(&guests[1].disk.name, &query).await.unwrap();
     cluster.get_client(1).finalize_bucket(drop).await.unwrap();
     cluster.fixture.get_host(0).resume().unwrap();
     load.stop().await;
@@ -265,6 +291,24 @@ async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery(clu
     new_guests.extend(cluster.verify_after_recovery(&guests[1..], 1).await);
     cluster.fixture.verify_disks(&new_guests).await;
     cluster.assert_bucket_is_intact(1).await;
+}
+
+async fn finalization_waits_for_the_guests_of_a_paused_host(cluster: MixedCluster) {
+    cluster.add_hosts(Release::Previous, 1).await;
+    cluster.add_hosts(Release::Current, 1).await;
+    let guests = [cluster.fixture.create_guest("paused-disk", 0).await];
+    write_and_flush(&guests[0], 0, 4).await;
+    write_blocks(&guests[0], 4, 4).await;
+    cluster.fixture.get_host(0).pause().unwrap();
+    let is_refused_for_the_guest = async || {
+        cluster.get_client(1).finalize_bucket(drop).await.unwrap_err().message.contains("paused-disk (host host-0)")
+    };
+    wait_until("the takeover", is_refused_for_the_guest).await;
+    cluster.fixture.get_host(0).resume().unwrap();
+    guests[0].session.flush().await.unwrap();
+    cluster.replace_host(0, Release::Current).await;
+    cluster.get_client(1).finalize_bucket(drop).await.unwrap();
+    cluster.fixture.verify_disks(&guests).await;
 }
 
 async fn forced_wake_keeps_the_other_guests_of_the_previous_release(cluster: MixedCluster) {
@@ -298,12 +342,14 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
     let load = start_load(&guests).await;
     cluster.install_release(Release::Current);
     fixture.get_host(0).upgrade().await.unwrap();
-    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, PREVIOUS_VERSION, HostState::Healthy)];
+    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, cluster.previous_version, HostState::Healthy)];
     wait_until("the listing of the successor", async || cluster.has_host_list(0, &hosts).await).await;
     finish_load(&guests, load).await;
     fixture.verify_disks(&guests).await;
-    let error = cluster.get_client(0).finalize_bucket(drop).await.unwrap_err();
-    assert!(error.kind == ErrorKind::Conflict && error.message.contains("host-1"), "{error}");
+    if cluster.needs_finalization() {
+        let error = cluster.get_client(0).finalize_bucket(drop).await.unwrap_err();
+        assert!(error.kind == ErrorKind::Conflict && error.message.contains("host-1"), "{error}");
+    }
     fixture.get_host(1).upgrade().await.unwrap();
     let load = start_load(&guests).await;
     cluster.get_client(0).finalize_bucket(drop).await.unwrap();
@@ -336,7 +382,7 @@ async fn previous_release_cannot_use_a_finalized_bucket(cluster: MixedCluster) {
         assert_refused(previous.create_disk(name, DISK_SIZE).await);
     }
     assert_eq!(cluster.collect_garbage(1).await.deleted_object_count, 0);
-    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, PREVIOUS_VERSION, HostState::Incompatible)];
+    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, cluster.previous_version, HostState::Incompatible)];
     wait_until("the listing of the excluded host", async || cluster.has_host_list(0, &hosts).await).await;
     finish_load(&guests, load).await;
     fixture.verify_disks(&guests).await;
@@ -360,14 +406,64 @@ async fn rollback_in_place_works_only_before_the_finalization(cluster: MixedClus
 mod privileged {
     use std::os::unix::fs::FileExt;
 
-    use wakedisk_api::Protocol;
+    use wakedisk_api::{CreateRequest, Protocol};
+    use wakedisk_bench::AwakeDisk;
     use wakedisk_dev_store::{Fault, FaultKind};
 
     use super::*;
 
+    /// No guest here can reconnect.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn upgrade_and_rollback_keep_every_protocol_with_log_servers_tenants_and_a_backup() {
+        let mut target_config = None;
+        let configure = |config: &mut ClusterConfig| {
+            config.has_key_store = true;
+            target_config = Some(ClusterConfig { host_count: 1, ..config.clone() });
+            config.log_servers = LogServerConfig { count: 3, ..LogServerConfig::default() };
+        };
+        let (cluster, mut guests) = (MixedCluster::start(PREVIOUS_VERSION, configure).await, Vec::new());
+        cluster.add_hosts(Release::Previous, 2).await;
+        let (fixture, client, mut target_config) = (&cluster.fixture, cluster.get_client(0), target_config.unwrap());
+        target_config.host_args.push("--backup-interval=2s".to_owned());
+        let target = Fixture::from_cluster(fixture.cluster.start_backup_target(target_config).await.unwrap());
+        client.create_tenant("acme", false).await.unwrap();
+        for protocol in [Protocol::Nbd, Protocol::VhostUserBlk, Protocol::File] {
+            let (name, tenant) = (format!("disk-{protocol}"), Some("acme".to_owned()));
+            client
+                .create_disk_with(&name, &CreateRequest { size: DISK_SIZE, labels: Default::default(), tenant })
+                .await
+                .unwrap();
+            let attachment = client.wake_disk(&name, &WakeRequest { protocol, ..Default::default() }).await.unwrap();
+            let uri = attachment.file_path.map_or(attachment.uri, |path| path.display().to_string());
+            let disk = AwakeDisk { name, host_index: 0, epoch: attachment.epoch, uri };
+            guests.push(Guest::connect(&fixture.recorder, &disk).await.unwrap());
+        }
+        let run_target_command = |args: &[&str]| read_stdout(&mut target.build_client_command(0, args));
+        let load = start_load(&guests).await;
+        run_target_command(&["backup", "run"]);
+        for release in [Release::Current, Release::Previous, Release::Current] {
+            cluster.install_release(release);
+            // The target is first, and so runs each release beside a source of the other.
+            for host in [target.get_host(0), fixture.get_host(0), fixture.get_host(1)] {
+                host.upgrade().await.unwrap();
+                wait_for_flushes(&load, 10).await;
+                assert!(run_target_command(&["backup", "run"]).contains("3 of 3 disks are current"));
+            }
+            let server = &fixture.cluster.log_servers()[0];
+            server.restart().await.unwrap();
+        }
+        finish_load(&guests, load).await;
+        fixture.verify_disks(&guests).await;
+        cluster.assert_bucket_is_intact(1).await;
+        run_target_command(&["backup", "run"]);
+        run_target_command(&["backup", "verify"]);
+        assert_eq!(run_target_command(&["backup", "restore", "--all"]).matches("restored disk-").count(), 3);
+        Guest::disconnect_all(&guests).await;
+    }
+
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn rollback_in_place_is_refused_while_a_file_is_served() {
-        let Some(cluster) = MixedCluster::start(0).await else { return };
+        let cluster = MixedCluster::start(UNFINALIZED_VERSION, |_| {}).await;
         cluster.add_hosts(Release::Previous, 1).await;
         cluster.replace_host(0, Release::Current).await;
         let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });
@@ -383,7 +479,7 @@ mod privileged {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn rollback_in_place_is_refused_if_a_file_is_woken_while_it_starts() {
-        let Some(cluster) = MixedCluster::start(0).await else { return };
+        let cluster = MixedCluster::start(UNFINALIZED_VERSION, |_| {}).await;
         cluster.add_hosts(Release::Previous, 1).await;
         cluster.replace_host(0, Release::Current).await;
         let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });

@@ -171,12 +171,11 @@ async fn file_follows_the_life_cycle_of_its_disk() {
 }
 
 #[tokio::test]
-#[ignore = "needs the guest that prepare.sh builds, and WAKEDISK_PREVIOUS_BINARY"]
+#[ignore = "needs the guest that prepare.sh builds"]
 async fn block_device_of_the_previous_release_is_refused_and_keeps_its_writes() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("wakedisk-previous");
-    let binary = std::env::var_os("WAKEDISK_PREVIOUS_BINARY").expect("WAKEDISK_PREVIOUS_BINARY names release 0.4.0");
-    std::os::unix::fs::symlink(std::path::absolute(binary).unwrap(), &path).unwrap();
+    std::os::unix::fs::symlink(wakedisk_dev_cluster::build_release("0.4.0").unwrap(), &path).unwrap();
     Machine::run_host_scenario("SCENARIO=previous-block-device", &[path.as_ref()], Kernel::Linux6_1).await;
 }
 

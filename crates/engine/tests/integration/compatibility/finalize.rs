@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Engine, EngineConfig, EngineError, FinalizeReport};
-use wakedisk_format::{DiskState, FINALIZED_VERSION, Head, LogDescriptor, LogId, Marker, encode_object, keys};
+use wakedisk_format::{
+    DiskName, DiskState, FINALIZED_VERSION, Head, LogDescriptor, LogId, Marker, encode_object, keys,
+};
 use wakedisk_test_support::{MemoryStore, Method, Process};
 
 use super::versions::set_section_version;
@@ -38,6 +40,18 @@ fn finalize_bucket(host: &Host) -> impl Future<Output = Result<FinalizeReport, E
         let report = Mutex::default();
         engine.finalize_bucket(&report).await.map(|()| report.into_inner())
     }
+}
+
+/// Ends each suspended or interrupted attachment, and returns the names of those disks.
+pub(super) async fn end_remaining_attachments(host: &Host) -> Vec<DiskName> {
+    let mut names = Vec::new();
+    for disk in host.engine.catalog.list_disks(None, 1000).await.unwrap().disks {
+        if disk.details.interrupted_holder.is_some() || disk.suspended_by.is_some() {
+            host.engine.end_attachment(&disk.name, None, true).await.unwrap();
+            names.push(disk.name);
+        }
+    }
+    names
 }
 
 fn get_version(cluster: &Cluster, key: &str) -> u8 {
@@ -89,6 +103,12 @@ async fn finalizes_every_stored_version() {
         // The bucket has the logs of hosts that have crashed.
         assert!(matches!(finalize_bucket(&host).await, Err(EngineError::Conflict(_))), "version={version}");
         sleep_seconds(120).await;
+        // Those hosts could be paused or restarting instead, with running guests.
+        let error = finalize_bucket(&host).await.unwrap_err().to_string();
+        assert_eq!(cluster.store.get_object(keys::BUCKET_FORMAT_KEY), None);
+        for name in end_remaining_attachments(&host).await {
+            assert!(error.contains(&format!(" {name} (host")), "version={version} name={name} error={error}");
+        }
         assert_eq!(finalize_bucket(&host).await.unwrap().damaged_disk_count, 0, "version={version}");
         for key in cluster.store.list_keys("heads/").iter().filter(|key| keys::parse_head_key(key).is_some()) {
             let head = Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();

@@ -121,6 +121,7 @@ async fn lists_disks_without_reading_the_final_tombstones_of_either_format() {
     host.engine.catalog.list_disks(None, 100).await.unwrap();
     assert!(!requests.lock().contains(&(Method::Get, "heads/reused/00000000".to_owned())));
     sleep_seconds(120).await;
+    super::finalize::end_remaining_attachments(&host).await;
     host.engine.finalize_bucket(&Default::default()).await.unwrap();
     host.engine.create_disk(&name, DISK_SIZE).await.unwrap();
     host.delete_disk("deleted").await;
