@@ -1172,7 +1172,7 @@ class Checker:
         compared_points = set()
         for event in self.by_type["restore_point"]:
             key, label = (
-                (event["id"], event["point"]["time"]),
+                (event["id"], event["point"]["started_at"]),
                 f"restore point {event['point']} of name={event['name']} id={event['id']} at time={event['end']}",
             )
             self.counts["restores_of_restore_points"] += 1
@@ -1201,7 +1201,7 @@ class Checker:
 
     def check_backup_content(self, event, label):
         """Checks a restore point against its guest's writes, if only that guest changed the disk meanwhile."""
-        created_at = event["point"]["time"] - self.configuration["wall_clock_origin"]
+        created_at = event["point"]["started_at"] - self.configuration["wall_clock_origin"]
         start = event.get("run_start", created_at - BACKUP_SNAPSHOT_TIMEOUT)
         end = max(start, created_at + 1)
         opened = [

@@ -118,7 +118,7 @@ def iterate_mutations(model):
                 yield "refused_guest", "unexplained_refusal", event, lambda: refusal
     source_times = {(event["id"], event["time"]) for event in model.by_type["backup_snapshot"]}
     for event in model.by_type["restore_point"]:
-        if (event["id"], event["point"]["time"]) in source_times:
+        if (event["id"], event["point"]["started_at"]) in source_times:
             yield "changed_restore_point", "restore_point_differs", event, lambda: {"sha256": "0" * 64}
     snapshot_images = {event["snapshot"]: event for event in reversed(model.by_type["snapshot_image"])}
     reused_snapshots = {event["snapshot"] for event in model.by_type["fork"] + model.by_type["restore"]}

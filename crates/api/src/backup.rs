@@ -30,6 +30,16 @@ pub struct BackupReport {
     pub behind_count: u64,
     /// The disks that are furthest behind, at most 1000.
     pub behind: Vec<BackupProblem>,
+    /// The disks that are not current because their tenant is disabled or destroyed at the source, which refuses to read
+    /// them. They count neither as behind nor in the lag.
+    #[serde(default)]
+    pub disabled_count: u64,
+    /// The disks that a source of release 0.5.0 no longer has. It cannot confirm a deletion, so their backups are kept.
+    #[serde(default)]
+    pub unconfirmed_count: u64,
+    /// What the target keeps although the source or a setting would remove it, at most 100.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +62,10 @@ pub struct BackupStatus {
     pub last_pass: Option<BackupPass>,
     /// Why a later pass could not.
     pub error: Option<String>,
+    /// The cluster that this target backs up. Null until a host of the source has reported it.
+    pub source: Option<String>,
+    /// The retention that applies, which is the longest that any host has had since it was last accepted.
+    pub retention: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
@@ -71,17 +85,23 @@ pub struct BackupNamePage {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RestorePoint {
-    /// When the source created the snapshot.
+    /// It has no write that began after this time.
     pub time: u64,
+    /// When the source began the snapshot. It has every write that completed before, unless `may_lack_writes`.
+    #[serde(default)]
+    pub started_at: u64,
     pub size: u64,
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: Labels,
     /// The names of the snapshots that the disk had.
     pub snapshots: Vec<String>,
-    /// When retention removes it. Null for the newest one of a disk that the source still has.
+    /// When retention removes it, at the earliest. Null for the newest one of a disk that the source still has.
     pub expires_at: Option<u64>,
     /// Damage was found in the replica that holds its data, so it may be wrong or unreadable.
     pub damaged: bool,
+    /// The disk's host had been taken over, so the point may have only the last flush.
+    #[serde(default)]
+    pub may_lack_writes: bool,
 }
 
 /// The backup of one disk.
@@ -90,8 +110,10 @@ pub struct DiskBackup {
     pub name: String,
     /// The disk's `id` at the source.
     pub id: String,
-    /// When the source first answered that the disk does not exist.
+    /// When a pass first found the disk deleted.
     pub deleted_at: Option<u64>,
+    /// Since when the source has neither the disk nor a record of its deletion. No restore point expires meanwhile.
+    pub missing_since: Option<u64>,
     /// Oldest first.
     pub restore_points: Vec<RestorePoint>,
 }
@@ -141,7 +163,63 @@ pub struct BackupVerifyReport {
     pub problems: Vec<String>,
 }
 
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackupAcceptRequest {
+    /// Backs up the cluster to which `backup-source` leads now.
+    pub source: bool,
+    /// Applies this host's `backup-keep` and `backup-keep-deleted`, even if they are shorter than the stored ones.
+    pub retention: bool,
+    /// Makes the tenant with this name follow the one that has the name at the source now.
+    pub tenant: Option<String>,
+    /// Counts the missing disks with this name as deleted.
+    pub deletion: Option<String>,
+    /// Counts every missing disk as deleted.
+    pub all_deletions: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BackupAcceptance {
+    /// What applies now, as text.
+    pub changes: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ClusterQuery {
+    /// The `log_id` of an earlier answer, or of another host's.
+    pub log_id: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterInfo {
+    /// A copy of the bucket has the same id.
+    pub id: String,
+    pub store_url: String,
+    /// The host's log. A copy of the bucket that was made before the host started lacks it.
+    pub log_id: String,
+    /// False if the bucket lacks the log that the request names.
+    pub has_log: bool,
+    /// The host's wall clock.
+    pub unix_milliseconds: u64,
+}
+
 impl Client {
+    pub async fn get_cluster(&self, log_id: Option<&str>) -> Result<ClusterInfo, ApiError> {
+        let query = ClusterQuery { log_id: log_id.map(str::to_owned) };
+        self.send_request(self.build_request(Method::GET, "/v1/cluster").query(&query)).await
+    }
+
+    /// Fails with `not_found` unless the bucket records that the disk `id` was deleted under `name`.
+    pub async fn find_tombstone(&self, name: &str, id: &str) -> Result<(), ApiError> {
+        let path = format!("/v1/disks/{}/tombstones/{}", encode_name(name)?, encode_name(id)?);
+        self.get_response(self.build_request(Method::GET, &path)).await.map(drop)
+    }
+
+    pub async fn accept_backup_changes(&self, request: &BackupAcceptRequest) -> Result<BackupAcceptance, ApiError> {
+        self.send_request(self.build_request(Method::POST, "/v1/backup/accept").json(request)).await
+    }
+
     /// Backs up every disk of the source. Dropping the future stops the pass, and a later one resumes its transfers.
     pub async fn run_backup(&self, on_progress: impl FnMut(BackupReport)) -> Result<BackupReport, ApiError> {
         self.follow_progress("/v1/backup/run", &serde_json::Map::new(), on_progress).await

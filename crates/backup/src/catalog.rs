@@ -1,4 +1,4 @@
-//! Reads, swaps and lists the records and the schedule in the target's bucket.
+//! Reads, swaps and lists the backup's objects in the target's bucket.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use futures::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wakedisk_engine::{DiskName, Engine, EngineError};
-use wakedisk_format::{BackupKey, FormatError, Marker, decode_backup_object, encode_backup_object, encode_object};
+use wakedisk_format::{BackupKey, Marker, decode_backup_object, encode_backup_object, encode_object};
 use wakedisk_store::{Class, ETag, Environment, MAX_KEYS_PER_REQUEST, Store, WriteOutcome};
 
 use crate::error::Result;
@@ -28,6 +28,12 @@ pub(crate) struct Stored<T> {
     pub etag: Option<ETag>,
 }
 
+/// A version of an object that fails verification.
+pub(crate) struct Damage {
+    error: EngineError,
+    pub etag: ETag,
+}
+
 /// A record, and its ETag unless the listing had only its marker.
 pub(crate) type ListedRecord = (BackupKey, Option<ETag>);
 
@@ -47,16 +53,40 @@ impl Catalog {
         self.environment.get_unix_time().as_secs()
     }
 
+    /// Returns the default value if `key` does not exist. Damage counts only if two reads of one version show it.
+    pub(crate) async fn read_object_or_damage<T: DeserializeOwned + Default>(
+        &self,
+        key: &str,
+    ) -> Result<Result<Stored<T>, Damage>> {
+        let mut damaged_etag = None;
+        loop {
+            let Some(object) = self.store.get(CLASS.into(), key, None).await else { return Ok(Ok(Stored::default())) };
+            let json = decode_backup_object(key, &object.bytes);
+            let json = match json.map_err(|error| EngineError::from_format_error(key, error)) {
+                Err(error @ EngineError::Damaged(_)) => match damaged_etag.replace(object.etag.clone()) {
+                    Some(etag) if etag == object.etag => return Ok(Err(Damage { error, etag })),
+                    _ => continue,
+                },
+                result => result?,
+            };
+            // The checksum is valid, so a later release has written what cannot be parsed.
+            let body = serde_json::from_slice::<Body<T>>(&json)
+                .map_err(|error| EngineError::UnsupportedFormat(format!("cannot read object {key}: {error}")))?;
+            return Ok(Ok(Stored { value: body.value, etag: Some(object.etag) }));
+        }
+    }
+
     /// Returns the default value if `key` does not exist.
     pub(crate) async fn read_object<T: DeserializeOwned + Default>(&self, key: &str) -> Result<Stored<T>> {
-        let Some(object) = self.store.get(CLASS.into(), key, None).await else { return Ok(Stored::default()) };
-        let body = decode_backup_object(key, &object.bytes).and_then(|json| {
-            serde_json::from_slice::<Body<T>>(&json).map_err(|error| FormatError::Malformed(error.to_string()))
-        });
-        Ok(Stored {
-            value: body.map_err(|error| EngineError::from_format_error(key, error))?.value,
-            etag: Some(object.etag),
-        })
+        self.read_object_or_damage(key).await?.map_err(|damage| damage.error.into())
+    }
+
+    /// Also returns the default value if `key` is damaged, with the ETag by which a write replaces it.
+    pub(crate) async fn read_object_or_default<T: DeserializeOwned + Default>(&self, key: &str) -> Result<Stored<T>> {
+        Ok(self.read_object_or_damage(key).await?.unwrap_or_else(|Damage { error, etag }| {
+            tracing::error!(%error, "a damaged object of the backup is replaced");
+            Stored { value: T::default(), etag: Some(etag) }
+        }))
     }
 
     /// Replaces the version `stored.etag` of `key` with `stored.value`. After an error, that may have been applied.
@@ -74,14 +104,15 @@ impl Catalog {
         Ok(())
     }
 
-    /// Applies `edit` to the current version of `key`, and writes the result if `edit` returns true.
+    /// Applies `edit` to the current version of `key`, and writes the result if `edit` returns true. A damaged version
+    /// counts as the default value.
     pub(crate) async fn update_object<T: Serialize + DeserializeOwned + Default>(
         &self,
         key: &str,
         mut edit: impl FnMut(&mut T) -> bool,
     ) -> Result<T> {
         loop {
-            let mut stored = self.read_object(key).await?;
+            let mut stored = self.read_object_or_default(key).await?;
             if !edit(&mut stored.value) || self.write_object(key, &mut stored).await.is_ok() {
                 return Ok(stored.value);
             }
@@ -90,6 +121,24 @@ impl Catalog {
 
     pub(crate) async fn read_record(&self, key: &BackupKey) -> Result<Stored<BackupRecord>> {
         self.read_object(&key.format_record_key()).await
+    }
+
+    /// Like [`Self::update_object`], but fails if the record is damaged.
+    pub(crate) async fn update_record(
+        &self,
+        key: &BackupKey,
+        mut edit: impl FnMut(&mut BackupRecord) -> bool,
+    ) -> Result<()> {
+        loop {
+            let mut stored = self.read_record(key).await?;
+            if !edit(&mut stored.value) || self.write_record(key, &mut stored).await.is_ok() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(crate) async fn has_marker(&self, key: &BackupKey) -> bool {
+        self.store.get(CLASS.into(), &key.format_marker_key(), None).await.is_some()
     }
 
     pub(crate) async fn write_record(&self, key: &BackupKey, stored: &mut Stored<BackupRecord>) -> Result<()> {
@@ -108,8 +157,7 @@ impl Catalog {
 
     /// Makes the next job copy the disk into a new replica.
     pub(crate) async fn mark_damaged(&self, key: &BackupKey, replica: &DiskName) -> Result<()> {
-        let mark = |record: &mut BackupRecord| record.mark_damaged(replica);
-        self.update_object(&key.format_record_key(), mark).await.map(drop)
+        self.update_record(key, |record| record.mark_damaged(replica)).await
     }
 
     /// Lists the records of `name` or of all names, from the first name after `after`.

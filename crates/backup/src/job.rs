@@ -1,5 +1,6 @@
 //! One job: brings the backup of one disk up to date, or continues to.
 
+mod absence;
 mod compare;
 mod prune;
 mod transfer;
@@ -12,23 +13,42 @@ use wakedisk_api::{ApiError, Client, Disk, ErrorKind, Snapshot, SnapshotRequest,
 use wakedisk_engine::{DiskName, EngineError, SnapshotName};
 use wakedisk_format::BackupKey;
 
+use self::absence::Presence;
 use crate::catalog::Stored;
+use crate::clock::RunningClock;
 use crate::error::{BackupError, Result, allow_not_found};
-use crate::record::{BackupRecord, Location, compute_fingerprint, get_content_key, is_user_snapshot};
+use crate::record::{
+    BackupRecord, Capture, Location, compute_fingerprint, get_content_key, get_settled_version, is_user_snapshot,
+};
+use crate::settings::StoredSettings;
 use crate::worker::{ByteCounts, Worker};
 
 /// A client whose connection is lost during a change of a snapshot waits this long, until the request has expired.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BackupResult {
+    /// The backup has every write that completed before the pass began, or the disk is deleted.
+    Complete,
+    Incomplete,
+    /// A host of release 0.5.0 does not have the disk.
+    DeletionUnconfirmed,
+}
 
 pub(crate) struct Job<'a> {
     worker: &'a Worker,
     key: &'a BackupKey,
     source: Client,
     counts: &'a ByteCounts,
+    /// Its retention includes this host's.
+    settings: StoredSettings,
+    clock: RunningClock,
     deadline: Instant,
     record: Stored<BackupRecord>,
     /// The value that `record.etag` names.
     saved_record: BackupRecord,
+    /// The stored record is damaged or lost.
+    is_rebuilt: bool,
     /// The snapshots that the replicas had before this job's first swap of the record, and those that it has created.
     replica_snapshots: BTreeSet<(DiskName, SnapshotName)>,
 }
@@ -52,12 +72,31 @@ impl<'a> Job<'a> {
         worker: &'a Worker,
         key: &'a BackupKey,
         counts: &'a ByteCounts,
+        clock: RunningClock,
         duration: Duration,
     ) -> Result<Self> {
-        let (source, record) = futures::try_join!(worker.source.select_host(), worker.catalog.read_record(key))?;
+        let select_source = async {
+            let settings = worker.catalog.read_settings().await?;
+            Ok((worker.source.select_host(settings.source.as_ref()).await?, settings))
+        };
+        let ((source, mut settings), (record, is_rebuilt)) =
+            futures::try_join!(select_source, worker.catalog.load_record(&worker.engine, key))?;
+        settings.retention = settings.retention.merge_with(&worker.retention);
         let (saved_record, replica_snapshots) = (record.value.clone(), BTreeSet::new());
         let deadline = Instant::now() + duration;
-        let mut job = Self { worker, key, source, counts, deadline, record, saved_record, replica_snapshots };
+        let mut job = Self {
+            worker,
+            key,
+            source,
+            counts,
+            settings,
+            clock,
+            deadline,
+            record,
+            saved_record,
+            is_rebuilt,
+            replica_snapshots,
+        };
         for replica in job.saved_record.replicas.iter().map(|replica| &replica.name) {
             match worker.engine.list_snapshots(replica).await {
                 Ok(snapshots) => {
@@ -71,30 +110,43 @@ impl<'a> Job<'a> {
         Ok(job)
     }
 
-    /// Returns whether the backup now has every write that completed before the pass `pass_id` began.
-    pub async fn back_up(&mut self, target_id: u32, pass_id: u64) -> Result<bool> {
-        let Some(mut state) = self.read_source().await? else { return self.expire_deleted_disk().await.map(|()| true) };
-        self.record.value.deleted_at = None;
+    pub async fn back_up(&mut self, target_id: u32, pass_id: u64) -> Result<BackupResult> {
+        if self.is_rebuilt {
+            tracing::error!(disk = %self.key.name, "a damaged or lost backup record is rebuilt from its replicas");
+            self.save_record().await?;
+        }
+        let mut state = match Box::pin(self.locate_disk()).await? {
+            Presence::Present(state) => *state,
+            Presence::Deleted => return self.expire_deleted_disk().await.map(|()| BackupResult::Complete),
+            Presence::Missing => return self.keep_missing_disk(true).await,
+            Presence::Unconfirmed => return self.keep_missing_disk(false).await,
+        };
+        self.record.value.mark_present(self.clock.get_time().get_unix_seconds_ceiling());
         let prefix = format!("backup-{target_id:08x}-");
-        if !self.is_current(&state) {
+        let mut result = Ok(true);
+        if self.is_current(&state) {
+            self.record.value.cancel_transfer();
+            self.record.value.set_may_lack_writes(false);
+        } else {
             self.record.value.fingerprint = None;
             self.delete_source_snapshots(&prefix, &mut state).await?;
-            let result = self.add_points(&format!("{prefix}{:08x}", pass_id >> 32), &mut state).await;
-            if !matches!(result, Ok(true)) {
-                // Another snapshot may lack the damage, but a pending one would be tried for ever.
-                if matches!(&result, Err(BackupError::Source(error)) if error.kind == ErrorKind::Damaged) {
-                    (self.record.value.pending_snapshot_id, self.record.value.partial) = (None, None);
-                }
-                let saved = Box::pin(self.save_and_prune()).await;
-                return result.and_then(|is_complete| saved.map(|()| is_complete));
-            }
+            result = self.add_points(&format!("{prefix}{:08x}", pass_id >> 32), &mut state).await;
         }
-        let record = &mut self.record.value;
-        (record.pending_snapshot_id, record.partial) = (None, None);
-        record.remove_expired(&self.worker.retention, self.worker.catalog.get_unix_seconds());
-        self.record.value.fingerprint = compute_fingerprint(&state.disk).filter(|_| self.is_current(&state));
-        Box::pin(self.save_and_prune()).await?;
-        self.delete_source_snapshots(&prefix, &mut state).await.map(|()| true)
+        // Another snapshot may lack the damage, but a pending one would be tried for ever.
+        if matches!(&result, Err(BackupError::Source(error)) if error.kind == ErrorKind::Damaged) {
+            self.record.value.cancel_transfer();
+        }
+        // Points also expire during a transfer, which may never end, or may need their space.
+        let is_complete = matches!(result, Ok(true));
+        let pending_keys = state.snapshots.iter().filter(|_| !is_complete).map(get_content_key).cloned().collect();
+        self.record.value.remove_expired(&self.settings.retention, &self.clock.get_time(), pending_keys);
+        self.record.value.fingerprint =
+            compute_fingerprint(&state.disk).filter(|_| is_complete && self.is_current(&state));
+        let saved = Box::pin(self.save_and_prune()).await;
+        if !result.and_then(|is_complete| saved.map(|()| is_complete))? {
+            return Ok(BackupResult::Incomplete);
+        }
+        self.delete_source_snapshots(&prefix, &mut state).await.map(|()| BackupResult::Complete)
     }
 
     /// Returns `None` if the source answers that the disk does not exist, or that its name belongs to another one.
@@ -123,7 +175,7 @@ impl<'a> Job<'a> {
     /// Returns whether the disk sleeps, and equals the newest point.
     fn is_current(&self, SourceState { disk, snapshots }: &SourceState) -> bool {
         let snapshots = select_user_snapshots(snapshots);
-        disk.content_version.as_ref().is_some_and(|version| {
+        get_settled_version(disk).is_some_and(|version| {
             let mut keys = snapshots.iter().map(|snapshot| get_content_key(snapshot)).chain([version]);
             self.record.value.has_state(version, &disk.labels, &snapshots)
                 && keys.all(|key| self.find_content(key).is_some())
@@ -135,7 +187,10 @@ impl<'a> Job<'a> {
     async fn add_points(&mut self, pass_prefix: &str, state: &mut SourceState) -> Result<bool> {
         let pending_id = self.record.value.pending_snapshot_id.as_ref();
         if let Some(index) = state.snapshots.iter().position(|snapshot| Some(&snapshot.version) == pending_id) {
-            let is_complete = self.add_point(state, index).await?;
+            let capture = self.record.value.pending_capture.clone();
+            let capture = capture.filter(|capture| Some(&capture.snapshot_id) == pending_id);
+            let capture = capture.unwrap_or_else(|| self.capture_state(state, index));
+            let is_complete = self.add_point(state, index, capture).await?;
             if !is_complete || state.snapshots[index].name.starts_with(pass_prefix) {
                 return Ok(is_complete);
             }
@@ -154,13 +209,27 @@ impl<'a> Job<'a> {
             _ => {}
         }
         // The id shows that the name did not belong to another disk when the snapshot was created.
+        let was_interrupted = state.disk.may_lack_writes;
         *state = self.read_source().await?.ok_or_else(|| describe_change("the disk"))?;
         let index = state.snapshots.iter().position(|snapshot| snapshot.name == name);
-        self.add_point(state, index.ok_or_else(|| describe_change(name))?).await
+        let index = index.ok_or_else(|| describe_change(name))?;
+        let mut capture = self.capture_state(state, index);
+        capture.may_lack_writes |= was_interrupted;
+        self.add_point(state, index, capture).await
+    }
+
+    /// The snapshot's own `created_at` is that of its request, which may have waited while the guest wrote.
+    fn capture_state(&self, SourceState { disk, snapshots }: &SourceState, index: usize) -> Capture {
+        Capture {
+            snapshot_id: snapshots[index].version.clone(),
+            time: self.clock.get_time().get_unix_seconds_ceiling(),
+            labels: disk.labels.clone(),
+            may_lack_writes: disk.may_lack_writes,
+        }
     }
 
     /// Copies the snapshot at `index` and the user snapshots before it. Returns false at the deadline.
-    async fn add_point(&mut self, state: &SourceState, index: usize) -> Result<bool> {
+    async fn add_point(&mut self, state: &SourceState, index: usize, capture: Capture) -> Result<bool> {
         let (snapshots, mut has_progressed) = (&state.snapshots[..=index], false);
         // A replica cannot shrink. If a transfer therefore begins a new one, the smallest snapshot is its first.
         let mut indices: Vec<_> =
@@ -172,12 +241,17 @@ impl<'a> Job<'a> {
             let is_due = has_progressed && Instant::now() >= self.deadline;
             if is_due || !Box::pin(self.transfer_snapshot(state, *other)).await? {
                 self.record.value.pending_snapshot_id = Some(snapshots[index].version.clone());
+                self.record.value.pending_capture = Some(capture);
                 return Ok(false);
             }
             has_progressed = true;
         }
-        let now = self.worker.catalog.get_unix_seconds();
-        self.record.value.add_point(&snapshots[index], &state.disk.labels, &select_user_snapshots(snapshots), now);
+        self.record.value.add_point(
+            &snapshots[index],
+            capture,
+            &select_user_snapshots(snapshots),
+            &self.clock.get_time(),
+        );
         Ok(true)
     }
 

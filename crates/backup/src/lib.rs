@@ -5,20 +5,27 @@
 //! commits the result to the disk's **record** by compare-and-swap. Any number of passes and jobs may run at once: a
 //! replica is only written from a verified content version, and only the record makes a snapshot a restore point.
 //!
+//! Nothing is removed without proof: a tombstone at the source, and a timer on a clock that cannot jump.
+//!
 //! Like the engine, this crate takes time, randomness and tasks from an [`Environment`], and reaches other hosts only
 //! through an API client whose transport can be replaced.
 
+mod acceptance;
 mod catalog;
+mod clock;
 mod copy;
 mod dispatch;
 mod error;
 mod job;
 mod pass;
 mod record;
+mod replicas;
 mod restore;
 mod retention;
 mod schedule;
+mod settings;
 mod source;
+mod summary;
 mod tenants;
 mod verify;
 mod worker;
@@ -29,7 +36,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use wakedisk_api::{BackupReport, BackupVerifyReport};
+use wakedisk_api::{BackupAcceptRequest, BackupAcceptance, BackupReport, BackupVerifyReport};
 use wakedisk_engine::{DiskName, Engine, Metric};
 use wakedisk_store::Environment;
 
@@ -49,6 +56,8 @@ pub struct BackupConfig {
     pub source: SourceConfig,
     pub interval: Duration,
     pub retention: Retention,
+    /// A disk continues in a new replica once its current one has this many snapshots.
+    pub max_replica_snapshot_count: u64,
 }
 
 /// One host's part in the backup of a source.
@@ -60,9 +69,15 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub fn new(config: &BackupConfig, host_name: &str, engine: Arc<Engine>, environment: Arc<dyn Environment>) -> Self {
+    pub fn new(
+        config: &BackupConfig,
+        host_name: &str,
+        store_url: &str,
+        engine: Arc<Engine>,
+        environment: Arc<dyn Environment>,
+    ) -> Self {
         let worker = Arc::new(Worker::new(config, host_name, engine, environment));
-        Self { scheduler: Scheduler::new(worker.clone(), config.interval), worker }
+        Self { scheduler: Scheduler::new(worker.clone(), config.interval, store_url), worker }
     }
 
     /// Runs a pass at each interval while this host is the coordinator. Never completes.
@@ -83,6 +98,10 @@ impl Backup {
         report: &'a Mutex<BackupVerifyReport>,
     ) -> BoxFuture<'a, Result<()>> {
         verify::verify_backups(&self.worker, peers, name, report).boxed()
+    }
+
+    pub fn accept_changes<'a>(&'a self, request: &'a BackupAcceptRequest) -> BoxFuture<'a, Result<BackupAcceptance>> {
+        self.apply_acceptance(request).boxed()
     }
 
     pub fn run_job(&self, request: JobRequest) -> BoxFuture<'_, Result<JobResult>> {

@@ -1,83 +1,48 @@
-//! One pass: lists the source and the records once, and runs a job for each disk that needs one.
+//! One pass: lists the source and the records once, and decides which disks need a job.
+
+mod rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use wakedisk_api::{ApiError, BackupPass, BackupProblem, BackupReport, Disk, DiskPage, ErrorKind, ListQuery};
-use wakedisk_engine::DiskId;
+use wakedisk_engine::DiskName;
 use wakedisk_format::{BackupKey, is_replica_name};
-use wakedisk_store::ETag;
 
-use crate::dispatch::{Dispatcher, RETRY_DELAYS};
+use self::rounds::{JobRunner, Work};
+use crate::clock::RunningClock;
+use crate::dispatch::{Dispatcher, retry_transient_errors};
 use crate::error::{BackupError, Result};
 use crate::record::compute_fingerprint;
-use crate::tenants::follow_tenants;
-use crate::worker::{JobResult, Outcome, Task, Worker};
+use crate::replicas::stream_replicas;
+use crate::settings::StoredSettings;
+use crate::source::Survey;
+use crate::summary::{Summaries, Summary};
+use crate::tenants::{TenantFollower, TenantStatus};
+use crate::worker::Worker;
 
 const MAX_PROBLEM_COUNT: usize = 1000;
-/// No disk can have this name.
+const MAX_WARNING_COUNT: usize = 100;
+/// No disk can have these names.
 const TENANTS_PROBLEM_NAME: &str = "(tenants)";
-const CONCURRENT_READ_COUNT: usize = 64;
+const SOURCE_PROBLEM_NAME: &str = "(source)";
 
-/// What a pass needs of one version of a record. The default makes it run a job.
-#[derive(Default)]
-pub(crate) struct Summary {
-    etag: Option<ETag>,
-    fingerprint: Option<u64>,
-    next_expiry: Option<u64>,
-    is_deleted: bool,
-    newest_point_time: Option<u64>,
-}
-
-/// Saves the next pass the read of each record whose ETag is unchanged.
-pub(crate) type Summaries = BTreeMap<BackupKey, Arc<Summary>>;
-
-pub(crate) async fn refresh_summaries(worker: &Worker, previous: &Summaries) -> Summaries {
-    let summarize = |(key, etag): (BackupKey, Option<ETag>)| async move {
-        if let Some(summary) = previous.get(&key).filter(|summary| etag.is_some() && summary.etag == etag) {
-            return (key, summary.clone());
-        }
-        // The job reports why a record is unreadable.
-        let stored = worker.catalog.read_record(&key).await.unwrap_or_default();
-        let summary = Summary {
-            etag: stored.etag,
-            fingerprint: stored.value.fingerprint,
-            next_expiry: stored.value.get_next_expiry(&worker.retention),
-            is_deleted: stored.value.deleted_at.is_some(),
-            newest_point_time: stored.value.points.last().map(|point| point.time),
-        };
-        (key, Arc::new(summary))
-    };
-    worker
-        .catalog
-        .stream_records(None, None)
-        .map(summarize)
-        .buffer_unordered(CONCURRENT_READ_COUNT)
-        .boxed()
-        .collect()
-        .await
-}
-
-/// A disk that needs a job.
-struct Work {
-    key: BackupKey,
-    /// Set for a fork without a restore point. It waits for its parent, so that both replicas share their base.
-    parent_id: Option<DiskId>,
-    has_point: bool,
-    /// The source has listed the disk, so it counts in the report.
-    is_listed: bool,
-    /// The backup has every write that completed before this time, whatever earlier passes found.
-    min_current_at: u64,
+/// What the target needs, besides a record, to restore a disk.
+struct Inventory {
+    replica_names: BTreeSet<DiskName>,
+    tenant_statuses: BTreeMap<String, TenantStatus>,
 }
 
 pub(crate) struct Pass<'a> {
     pub worker: &'a Worker,
     pub dispatcher: Dispatcher<'a>,
-    pub task: Task,
-    /// Transfers that are unfinished by then are left to the next pass.
+    pub settings: &'a StoredSettings,
+    pub survey: &'a Survey,
+    pub clock: RunningClock,
+    pub started_at: u64,
+    /// Transfers that are unfinished by then, and the repetitions of failed jobs, are left to the next pass.
     pub deadline: Option<Instant>,
     pub previous: Option<BackupPass>,
     pub summaries: &'a Summaries,
@@ -85,13 +50,19 @@ pub(crate) struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    /// Fails if the source cannot be listed.
+    /// Fails if the source or the replicas cannot be listed.
     pub async fn run(&self) -> Result<()> {
-        let capacity = self.dispatcher.get_capacity().await;
-        if let Err(error) = Box::pin(follow_tenants(self.worker)).await {
-            self.add_problem(TENANTS_PROBLEM_NAME, 0, format!("cannot follow the source's tenants: {error}"));
+        if let Some(error) = self.survey.find_mismatch() {
+            self.add_problem(SOURCE_PROBLEM_NAME, 0, error.message.clone());
         }
-        let unlisted = Mutex::new(self.summaries.keys().collect::<BTreeSet<_>>());
+        if !self.worker.retention.covers_retention(&self.settings.retention) {
+            self.add_warning(format!(
+                "the retention is {}, which exceeds the settings of host {}; see `wakedisk backup accept retention`",
+                self.settings.retention, self.worker.host_name
+            ));
+        }
+        let (inventory, runner) = (&Box::pin(self.load_inventory()).await?, &JobRunner::new(self).await);
+        let unlisted = Mutex::new(self.summaries.by_key.keys().collect::<BTreeSet<_>>());
         let damaged_names = Mutex::new(BTreeSet::new());
         let pages = stream::try_unfold(Some(None), |cursor: Option<Option<String>>| async {
             let Some(after) = cursor else { return Ok(None) };
@@ -101,14 +72,14 @@ impl Pass<'_> {
             for disk in page.disks.iter().filter(|disk| !is_replica_name(&disk.name)) {
                 let key = parse_key(disk)?;
                 unlisted.lock().remove(&key);
-                works.extend(self.plan_listed_disk(key, disk).map(Ok::<_, BackupError>));
+                works.extend(self.plan_listed_disk(key, disk, inventory).map(Ok::<_, BackupError>));
             }
             Ok::<_, BackupError>(Some((stream::iter(works), page.next_after.map(Some))))
         });
         let run_first_job = |work: Work| async move {
-            Ok(if work.parent_id.is_some() { Some(work) } else { self.run_job(work).await })
+            Ok(if work.parent_id.is_some() { Some(work) } else { runner.run_job(work).await })
         };
-        let results = pages.try_flatten().map_ok(run_first_job).try_buffer_unordered(capacity);
+        let results = pages.try_flatten().map_ok(run_first_job).try_buffer_unordered(runner.capacity);
         let mut remaining: Vec<Work> =
             results.try_filter_map(|work| std::future::ready(Ok(work))).boxed().try_collect().await?;
 
@@ -119,86 +90,81 @@ impl Pass<'_> {
         }
         let unlisted = unlisted.into_inner().into_iter().filter(|key| !damaged_names.contains(key.name.as_str()));
         remaining.extend(unlisted.filter_map(|key| self.plan_unlisted_disk(key)));
-        self.finish_jobs(remaining, capacity).await;
+        runner.finish_jobs(remaining).await;
         Ok(())
     }
 
-    async fn list_source(&self, after: Option<String>) -> Result<DiskPage> {
-        let (query, mut delays) = (ListQuery { after, ..ListQuery::default() }, RETRY_DELAYS.into_iter());
-        loop {
-            let result =
-                async { Ok::<_, BackupError>(self.worker.source.select_host().await?.list_disks(&query).await?) }.await;
-            match (result, delays.next()) {
-                (Err(error), Some(delay)) if !error.is_permanent() => sleep(delay).await,
-                (result, _) => return result,
-            }
+    async fn load_inventory(&self) -> Result<Inventory> {
+        let follower = TenantFollower { worker: self.worker, settings: self.settings, clock: self.clock };
+        let replica_names = stream_replicas(&self.worker.engine, None).map_ok(|info| info.name).try_collect();
+        let (tenants, replica_names) = futures::join!(follower.follow_tenants(), replica_names);
+        tenants.warnings.into_iter().for_each(|warning| self.add_warning(warning));
+        if let Some(error) = tenants.error {
+            self.add_problem(TENANTS_PROBLEM_NAME, 0, format!("cannot follow the source's tenants: {error}"));
         }
+        Ok(Inventory { replica_names: replica_names?, tenant_statuses: tenants.statuses })
+    }
+
+    async fn list_source(&self, after: Option<String>) -> Result<DiskPage> {
+        let query = &ListQuery { after, ..ListQuery::default() };
+        let list = || async move {
+            Ok(self.worker.source.select_host(self.settings.source.as_ref()).await?.list_disks(query).await?)
+        };
+        retry_transient_errors(list).await
     }
 
     fn is_expiry_due(&self, summary: &Summary) -> bool {
-        summary.next_expiry.is_some_and(|expiry| expiry <= self.worker.catalog.get_unix_seconds())
+        summary.next_expiry.is_some_and(|expiry| expiry.is_due(&self.clock.get_time()))
     }
 
-    fn plan_listed_disk(&self, key: BackupKey, disk: &Disk) -> Option<Work> {
-        let summary = self.summaries.get(&key).cloned().unwrap_or_default();
-        let is_unchanged = summary.fingerprint.is_some() && summary.fingerprint == compute_fingerprint(disk);
-        let mut report = self.report.lock();
-        report.disk_count += 1;
-        if is_unchanged && !self.is_expiry_due(&summary) {
-            report.current_count += 1;
+    fn plan_listed_disk(&self, key: BackupKey, disk: &Disk, inventory: &Inventory) -> Option<Work> {
+        let summary = self.summaries.by_key.get(&key).cloned().unwrap_or_default();
+        let has_point = summary.newest_point_time.is_some();
+        let min_current_at = summary.newest_point_time.unwrap_or(disk.created_at);
+        self.report.lock().disk_count += 1;
+        let tenant = disk.tenant.as_ref().map(|name| (name, inventory.tenant_statuses.get(name)));
+        let tenant_problem = match tenant {
+            Some((_, Some(TenantStatus::DestroyedAtSource))) => {
+                self.report.lock().disabled_count += 1;
+                return None;
+            }
+            Some((_, Some(TenantStatus::Unusable(reason)))) => Some(reason.clone()),
+            Some((name, None)) if has_point => Some(format!("target: the keys of tenant {name} are unavailable")),
+            _ => None,
+        };
+        if let Some(reason) = tenant_problem {
+            self.add_problem(&disk.name, min_current_at, reason);
             return None;
         }
-        let has_point = summary.newest_point_time.is_some();
-        let parent_id = disk.parent.as_ref().filter(|_| !has_point).and_then(|parent| parent.id.parse().ok());
-        let min_current_at = summary.newest_point_time.unwrap_or(disk.created_at);
-        Some(Work { key, parent_id, has_point, is_listed: true, min_current_at })
+        let is_unchanged = summary.fingerprint.is_some() && summary.fingerprint == compute_fingerprint(disk);
+        let has_replica = summary.current_replica.as_ref().is_some_and(|name| inventory.replica_names.contains(name));
+        if is_unchanged && has_replica && !self.is_expiry_due(&summary) {
+            self.report.lock().current_count += 1;
+            return None;
+        }
+        let mut work = Work::new(key, has_point, min_current_at);
+        work.parent_id = disk.parent.as_ref().filter(|_| !has_point).and_then(|parent| parent.id.parse().ok());
+        work.is_tenant_disabled = matches!(tenant, Some((_, Some(TenantStatus::DisabledAtSource))));
+        (work.is_listed, work.holder) = (true, disk.host.clone());
+        Some(work)
     }
 
-    /// A listing can omit a disk, so only the job's own request shows that it was deleted.
+    /// A listing can omit a disk, so only the job's own requests show that it was deleted.
     fn plan_unlisted_disk(&self, key: &BackupKey) -> Option<Work> {
-        let summary = &self.summaries[key];
-        let min_current_at = summary.newest_point_time.unwrap_or_else(|| self.worker.catalog.get_unix_seconds());
-        let work = Work { key: key.clone(), parent_id: None, has_point: true, is_listed: false, min_current_at };
+        let summary = &self.summaries.by_key[key];
+        if summary.is_missing && !self.survey.has_identity() {
+            self.report.lock().unconfirmed_count += 1;
+            return None;
+        }
+        let work = Work::new(key.clone(), true, summary.newest_point_time.unwrap_or(self.started_at));
         (!summary.is_deleted || self.is_expiry_due(summary)).then_some(work)
     }
 
-    /// Returns `work` if it needs another job.
-    async fn run_job(&self, work: Work) -> Option<Work> {
-        let count_bytes = |result: &JobResult| {
-            let mut report = self.report.lock();
-            report.changed_bytes += result.data_bytes;
-            report.received_bytes += result.received_bytes;
-        };
-        match self.dispatcher.run_job(&work.key, self.task.clone(), count_bytes).await {
-            Outcome::Complete => self.report.lock().current_count += u64::from(work.is_listed),
-            Outcome::Incomplete(_) => return Some(Work { parent_id: None, ..work }),
-            Outcome::Failed { reason, .. } => self.add_problem(work.key.name.as_str(), work.min_current_at, reason),
-        }
-        None
-    }
-
-    /// Runs rounds of one job for each of `remaining` that does not wait for its parent.
-    async fn finish_jobs(&self, mut remaining: Vec<Work>, capacity: usize) {
-        let (mut postponed, mut incomplete) = (Vec::<Work>::new(), Vec::new());
-        loop {
-            let is_due = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
-            if is_due { &mut postponed } else { &mut remaining }.append(&mut incomplete);
-            let unfinished = remaining.iter().chain(postponed.iter().filter(|work| !work.has_point));
-            let unfinished_ids: BTreeSet<_> = unfinished.map(|work| work.key.id).collect();
-            let is_ready = |work: &mut Work| work.parent_id.is_none_or(|id| !unfinished_ids.contains(&id));
-            let ready: Vec<_> = remaining.extract_if(.., is_ready).collect();
-            if ready.is_empty() {
-                break;
-            }
-            let results = stream::iter(ready).map(|work| self.run_job(work)).buffer_unordered(capacity);
-            incomplete = results.filter_map(std::future::ready).boxed().collect().await;
-        }
-        for (works, reason) in
-            [(postponed, "its transfer is unfinished"), (remaining, "it waits for its parent's backup")]
-        {
-            works
-                .iter()
-                .for_each(|work| self.add_problem(work.key.name.as_str(), work.min_current_at, reason.to_owned()));
+    fn add_warning(&self, warning: String) {
+        let warnings = &mut self.report.lock().warnings;
+        if warnings.len() < MAX_WARNING_COUNT {
+            tracing::warn!(warning, "a backup pass has a warning");
+            warnings.push(warning);
         }
     }
 
@@ -212,10 +178,10 @@ impl Pass<'_> {
                 .map(|problem| problem.current_at)
                 .or(Some(*started_at))
         });
-        let current_at = match previous_time.unwrap_or(0).max(min_current_at) {
-            0 => self.worker.catalog.get_unix_seconds(),
-            time => time,
-        };
+        // A time after the start of the pass comes from a clock that was wrong.
+        let times =
+            previous_time.into_iter().chain([min_current_at]).filter(|time| (1..=self.started_at).contains(time));
+        let current_at = times.max().unwrap_or(self.started_at);
         let mut report = self.report.lock();
         let index = report.behind.partition_point(|problem| problem.current_at <= current_at);
         report.behind.insert(index, BackupProblem { name: name.to_owned(), current_at, reason });

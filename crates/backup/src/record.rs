@@ -1,12 +1,21 @@
 //! The record of one disk's backup, and its transitions. Nothing here does I/O. Times are Unix seconds.
+//!
+//! Release 0.5.0 drops the fields with a `serde` default when it writes a record. Their absence only delays an expiry.
+
+mod expiry;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wakedisk_api::{Disk, Labels, Snapshot, is_backup_snapshot};
 use wakedisk_engine::{DiskName, SnapshotName};
 
-use crate::retention::Retention;
+pub(crate) use self::expiry::Expiry;
+use crate::clock::{ClockTime, Timer};
+
+/// A point that seems older than its predecessor by more than this shows a wrong clock, which must not affect later points.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
 
 /// Returns whether `snapshot` belongs to neither a backup nor a running fork.
 pub(crate) fn is_user_snapshot(snapshot: &Snapshot) -> bool {
@@ -20,9 +29,14 @@ pub(crate) fn get_content_key(snapshot: &Snapshot) -> &String {
     snapshot.content_version.as_ref().unwrap_or(&snapshot.version)
 }
 
-/// Hashes everything that a restore point has of `disk`. `None` for an awake disk, whose head can be minutes old.
+/// Returns the content version of `disk`, unless it is awake or its holder may re-attach it with further writes.
+pub(crate) fn get_settled_version(disk: &Disk) -> Option<&String> {
+    disk.content_version.as_ref().filter(|_| !disk.may_lack_writes)
+}
+
+/// Hashes everything that a restore point has of `disk`. `None` unless its head has every completed write.
 pub(crate) fn compute_fingerprint(disk: &Disk) -> Option<u64> {
-    let state = (disk.content_version.as_ref()?, disk.snapshots_version.as_ref()?, &disk.labels);
+    let state = (get_settled_version(disk)?, disk.snapshots_version.as_ref()?, &disk.labels);
     Some(xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&state).expect("strings always serialize")))
 }
 
@@ -44,15 +58,41 @@ pub(crate) struct Replica {
     pub contents: BTreeMap<String, Location>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Point {
     pub sequence: u64,
+    /// It has no write that began after this time.
     pub time: u64,
     /// When the next point was committed, by the target's clock.
     pub superseded_at: Option<u64>,
     pub size: u64,
     pub content_key: String,
     pub labels: Labels,
+    #[serde(default)]
+    pub started_at: Option<u64>,
+    #[serde(default)]
+    pub superseded_timer: Option<Timer>,
+    #[serde(default)]
+    pub may_lack_writes: bool,
+    /// Another point has or had the same `content_key`.
+    #[serde(default)]
+    pub has_shared_content: bool,
+}
+
+impl Point {
+    /// The point has every write that completed before this time.
+    pub fn get_start_time(&self) -> u64 {
+        self.started_at.unwrap_or(self.time)
+    }
+}
+
+/// The state of a disk just after the creation of the source snapshot `snapshot_id`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Capture {
+    pub snapshot_id: String,
+    pub time: u64,
+    pub labels: Labels,
+    pub may_lack_writes: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,11 +149,60 @@ pub(crate) struct BackupRecord {
     pub partial: Option<PartialContent>,
     /// The result of [`compute_fingerprint`] for a state of the source that equals the newest point.
     pub fingerprint: Option<u64>,
-    /// When the source first answered that the disk does not exist.
+    /// When a job first found the disk deleted. It proves nothing without `deletion_timer`.
     pub deleted_at: Option<u64>,
+    /// Started once the source has shown a tombstone of the disk, or an operator has accepted its deletion.
+    #[serde(default)]
+    pub deletion_timer: Option<Timer>,
+    /// When the source first had neither the disk nor a tombstone.
+    #[serde(default)]
+    pub missing_since: Option<u64>,
+    /// The earlier periods in which the disk did not have its name, oldest first. An empty one marks its return after it
+    /// was missing.
+    #[serde(default)]
+    pub absences: Vec<Range<u64>>,
+    /// Belongs to `pending_snapshot_id`.
+    #[serde(default)]
+    pub pending_capture: Option<Capture>,
 }
 
 impl BackupRecord {
+    pub fn cancel_transfer(&mut self) {
+        (self.pending_snapshot_id, self.pending_capture, self.partial) = (None, None, None);
+    }
+
+    /// Requires a tombstone at the source, or an operator's acceptance.
+    pub fn mark_deleted(&mut self, now: &ClockTime) {
+        self.deleted_at.get_or_insert(now.get_unix_seconds_ceiling());
+        now.ensure_timer(&mut self.deletion_timer);
+        (self.missing_since, self.fingerprint) = (None, None);
+        self.cancel_transfer();
+    }
+
+    /// Records that the source has the disk.
+    pub fn mark_present(&mut self, now: u64) {
+        let missing_start = self.missing_since.take().map(|_| now);
+        self.absences.extend(self.deleted_at.take().or(missing_start).map(|start| start.min(now)..now));
+        self.deletion_timer = None;
+    }
+
+    /// Returns since when the disk was deleted at `time`, or `None` if it had its name then.
+    pub fn find_deletion(&self, time: u64) -> Option<u64> {
+        let earlier = self.absences.iter().find(|absence| absence.contains(&time)).map(|absence| absence.start);
+        earlier.or(self.deleted_at.filter(|deleted_at| *deleted_at <= time))
+    }
+
+    /// Returns when the disk last got its name back, up to `time`.
+    pub fn find_return(&self, time: u64) -> Option<u64> {
+        self.absences.iter().map(|absence| absence.end).filter(|end| *end <= time).max()
+    }
+
+    /// Returns the newest point up to `time`, or of all.
+    pub fn find_point(&self, time: Option<u64>) -> Option<&Point> {
+        let Some(time) = time else { return self.points.last() };
+        self.points.iter().filter(|point| point.time <= time).max_by_key(|point| point.time)
+    }
+
     /// Returns the replica that jobs write.
     pub fn get_current_replica(&self) -> Option<&Replica> {
         self.replicas.last().filter(|replica| !replica.is_damaged)
@@ -151,12 +240,13 @@ impl BackupRecord {
     }
 
     /// Makes `content` the newest point, unless that has the same state. The current replica has it and all of `snapshots`.
-    pub fn add_point(&mut self, content: &Snapshot, labels: &Labels, snapshots: &[&Snapshot], now: u64) {
-        (self.pending_snapshot_id, self.partial) = (None, None);
-        if self.has_state(get_content_key(content), labels, snapshots) {
-            return;
+    pub fn add_point(&mut self, content: &Snapshot, capture: Capture, snapshots: &[&Snapshot], now: &ClockTime) {
+        self.cancel_transfer();
+        let (content_key, Capture { time, labels, may_lack_writes, .. }) = (get_content_key(content).clone(), capture);
+        if self.has_state(&content_key, &labels, snapshots) {
+            return self.set_may_lack_writes(may_lack_writes);
         }
-        let (sequence, min_time) = self.points.last().map_or((0, 0), |last| (last.sequence + 1, last.time));
+        let (sequence, previous_time) = self.points.last().map_or((0, 0), |last| (last.sequence + 1, last.time));
         let mut added: BTreeSet<_> = snapshots.iter().map(|snapshot| &snapshot.version).collect();
         for snapshot in &mut self.snapshots {
             if snapshot.last_point + 1 == sequence && added.remove(&snapshot.id) {
@@ -175,46 +265,32 @@ impl BackupRecord {
                 last_point: sequence,
             })
         }));
-        // The source's clock must neither reorder the points nor shorten their retention.
-        let time = content.created_at.min(now).max(min_time);
-        self.points.last_mut().into_iter().for_each(|last| last.superseded_at = Some(now.max(time)));
-        let (content_key, labels) = (get_content_key(content).clone(), labels.clone());
-        self.points.push(Point { sequence, time, superseded_at: None, size: content.size, content_key, labels });
-    }
-
-    pub fn get_expiry(&self, point: &Point, retention: &Retention) -> Option<u64> {
-        let own_expiry = point.superseded_at.map(|end| retention.compute_expiry(point.time..end));
-        own_expiry.into_iter().chain(self.get_record_expiry(retention)).min()
-    }
-
-    /// Returns when the whole backup of a deleted disk expires.
-    pub fn get_record_expiry(&self, retention: &Retention) -> Option<u64> {
-        // `deleted_at` is rounded down.
-        Some(self.deleted_at? + 1 + retention.keep_deleted.as_secs())
-    }
-
-    /// Returns when a job next has something to remove.
-    pub fn get_next_expiry(&self, retention: &Retention) -> Option<u64> {
-        let expiries = self.points.iter().filter_map(|point| self.get_expiry(point, retention));
-        expiries.chain(self.get_record_expiry(retention)).min()
-    }
-
-    /// Drops the points that have expired by `now`, and what only they need. No transfer may be pending.
-    pub fn remove_expired(&mut self, retention: &Retention, now: u64) {
-        let mut points = std::mem::take(&mut self.points);
-        points.retain(|point| self.get_expiry(point, retention).is_none_or(|expiry| now < expiry));
-        self.snapshots.retain(|snapshot| {
-            let index = points.partition_point(|point| point.sequence < snapshot.first_point);
-            points.get(index).is_some_and(|point| point.sequence <= snapshot.last_point)
+        let time = if previous_time <= time + MAX_CLOCK_SKEW_SECONDS { time.max(previous_time) } else { time };
+        if let Some(last) = self.points.last_mut() {
+            last.superseded_at = Some(now.get_unix_seconds_ceiling().max(time));
+            last.superseded_timer = Some(now.start_timer());
+        }
+        let mut has_shared_content = false;
+        for point in self.points.iter_mut().filter(|point| point.content_key == content_key) {
+            (point.has_shared_content, has_shared_content) = (true, true);
+        }
+        self.points.push(Point {
+            sequence,
+            time,
+            superseded_at: None,
+            size: content.size,
+            content_key,
+            labels,
+            started_at: Some(content.created_at.min(time)),
+            superseded_timer: None,
+            may_lack_writes,
+            has_shared_content,
         });
-        let mut needed = BTreeMap::<DiskName, BTreeSet<String>>::new();
-        for (point, replica) in points.iter().filter_map(|point| Some((point, self.find_replica(point)?))) {
-            needed.entry(replica.name.clone()).or_default().extend(self.iter_content_keys(point).cloned());
-        }
-        for Replica { name, contents, .. } in &mut self.replicas {
-            contents.retain(|key, _| needed.get(name).is_some_and(|keys| keys.contains(key)));
-        }
-        self.points = points;
+    }
+
+    /// Applies to the newest point, which equals the disk's last flush.
+    pub fn set_may_lack_writes(&mut self, may_lack_writes: bool) {
+        self.points.last_mut().into_iter().for_each(|last| last.may_lack_writes = may_lack_writes);
     }
 
     pub fn iter_locations(&self) -> impl Iterator<Item = &Location> {

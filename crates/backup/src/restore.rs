@@ -1,13 +1,15 @@
 //! Lists restore points, and forks them. Neither needs the source.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt};
 use wakedisk_api::{BackupNamePage, BackupRestoreRequest, DiskBackup, RestorePoint};
-use wakedisk_engine::{Creation, DiskName, Engine, EngineError, ForkSpecification, InheritedSnapshot};
+use wakedisk_engine::{Creation, DiskName, Engine, EngineError, ForkSpecification, InheritedSnapshot, SnapshotName};
 use wakedisk_format::BackupKey;
 
 use crate::catalog::Catalog;
 use crate::error::{BackupError, Result};
-use crate::record::{BackupRecord, Point, UserSnapshot};
+use crate::record::{BackupRecord, Point, Replica, UserSnapshot};
 use crate::retention::Retention;
 
 const RECORDS_PER_PAGE: usize = 490;
@@ -42,6 +44,27 @@ fn build_fork(record: &BackupRecord, point: &Point, name: &DiskName) -> Result<F
     })
 }
 
+fn describe_point(record: &BackupRecord, point: &Point, retention: Option<&Retention>) -> RestorePoint {
+    RestorePoint {
+        time: point.time,
+        started_at: point.get_start_time(),
+        size: point.size,
+        labels: point.labels.clone(),
+        snapshots: record.iter_snapshots(point).map(|snapshot| snapshot.name.to_string()).collect(),
+        expires_at: retention.and_then(|retention| record.get_expiry_time(point, retention)),
+        damaged: record.find_replica(point).is_none_or(|replica| replica.is_damaged),
+        may_lack_writes: point.may_lack_writes,
+    }
+}
+
+/// Orders the disks that have had a name, so that the greatest is the one that had it at `time`, or had it last.
+fn rank_candidate(record: &BackupRecord, point: &Point, time: u64) -> impl Ord + use<> {
+    let deleted_at = record.find_deletion(time);
+    let is_missing = record.missing_since.is_some_and(|missing_since| missing_since <= time);
+    let seen_at = point.time.max(record.find_return(time).unwrap_or(0));
+    (deleted_at.is_none(), deleted_at, !is_missing, seen_at, record.deleted_at.is_none())
+}
+
 pub struct Restorer<'a> {
     pub catalog: Catalog,
     pub engine: &'a Engine,
@@ -60,35 +83,76 @@ impl Restorer<'_> {
 
     async fn read_records(&self, name: &DiskName) -> Result<Vec<(BackupKey, BackupRecord)>> {
         let read_record = |(key, _): (BackupKey, _)| async move {
-            self.catalog.read_record(&key).await.map(|stored| (key, stored.value))
+            self.catalog.load_record(self.engine, &key).await.map(|(stored, _)| (key, stored.value))
         };
         let records: Vec<_> =
             self.catalog.stream_records(Some(name), None).map(read_record).buffered(16).boxed().try_collect().await?;
         if records.is_empty() { Err(describe_missing_backup(name)) } else { Ok(records) }
     }
 
-    fn describe_point(&self, record: &BackupRecord, point: &Point) -> RestorePoint {
-        RestorePoint {
-            time: point.time,
-            size: point.size,
-            labels: point.labels.clone(),
-            snapshots: record.iter_snapshots(point).map(|snapshot| snapshot.name.to_string()).collect(),
-            expires_at: self.retention.and_then(|retention| record.get_expiry(point, retention)),
-            damaged: record.find_replica(point).is_none_or(|replica| replica.is_damaged),
+    /// Returns the retention that applies on this host.
+    async fn read_retention(&self) -> Option<Retention> {
+        let own = self.retention?;
+        Some(self.catalog.read_settings().await.ok()?.retention.merge_with(own))
+    }
+
+    /// Marks each replica of `record` as damaged that lacks one of its snapshots, without writing the record.
+    async fn mark_incomplete_replicas(&self, key: &BackupKey, record: &mut BackupRecord) -> Result<()> {
+        for Replica { name, is_damaged, contents } in record.replicas.iter_mut().filter(|replica| !replica.is_damaged) {
+            let snapshots = match self.engine.list_snapshots(name).await {
+                Err(EngineError::NotFound(_) | EngineError::Damaged(_)) => Vec::new(),
+                result => result?,
+            };
+            let mut missing_names: BTreeSet<_> = contents.values().map(|location| &location.snapshot).collect();
+            snapshots.iter().for_each(|info| _ = missing_names.remove(&info.name));
+            // A job deletes a snapshot only after it has removed it from the record.
+            if !missing_names.is_empty() {
+                let current = self.catalog.read_record(key).await?.value;
+                *is_damaged = current.iter_locations().any(|location| missing_names.contains(&location.snapshot));
+            }
         }
+        Ok(())
     }
 
     /// Returns the backups of the disks that have had `name`, oldest first.
     pub async fn describe_backups(&self, name: &DiskName) -> Result<Vec<DiskBackup>> {
-        let mut records = self.read_records(name).await?;
-        records.sort_by_key(|(_, record)| record.deleted_at.unwrap_or(u64::MAX));
-        let describe_record = |(key, record): (BackupKey, BackupRecord)| DiskBackup {
-            name: key.name.to_string(),
-            id: key.id.to_string(),
-            deleted_at: record.deleted_at,
-            restore_points: record.points.iter().map(|point| self.describe_point(&record, point)).collect(),
+        let (records, retention) = futures::join!(self.read_records(name), self.read_retention());
+        let (mut records, retention) = (records?, retention.as_ref());
+        records.sort_by_key(|(_, record)| record.deleted_at.or(record.missing_since).unwrap_or(u64::MAX));
+        let describe_record = |(key, mut record): (BackupKey, BackupRecord)| async move {
+            self.mark_incomplete_replicas(&key, &mut record).await?;
+            Ok(DiskBackup {
+                name: key.name.to_string(),
+                id: key.id.to_string(),
+                deleted_at: record.deleted_at,
+                missing_since: record.missing_since,
+                restore_points: record.points.iter().map(|point| describe_point(&record, point, retention)).collect(),
+            })
         };
-        Ok(records.into_iter().map(describe_record).collect())
+        futures::stream::iter(records).map(describe_record).buffered(16).boxed().try_collect().await
+    }
+
+    /// Fails unless the existing fork `creation` has the labels and snapshots of `point`, if that shares its content with
+    /// another point. Nothing else tells from which of them it was created.
+    async fn check_origin(&self, creation: &Creation, record: &BackupRecord, point: &Point) -> Result<()> {
+        let is_twin = |other: &Point| other.sequence != point.sequence && other.content_key == point.content_key;
+        if !creation.already_existed || !(point.has_shared_content || record.points.iter().any(is_twin)) {
+            return Ok(());
+        }
+        let (name, now) = (&creation.disk.name, self.catalog.get_unix_seconds());
+        let is_retained = |expires_at: Option<u64>| expires_at.is_none_or(|time| now < time);
+        let snapshots = self.engine.list_snapshots(name).await?.into_iter().filter(|info| is_retained(info.expires_at));
+        let actual: BTreeSet<(SnapshotName, u64)> = snapshots.map(|info| (info.name, info.created_at)).collect();
+        let expected = record.iter_snapshots(point).filter(|snapshot| is_retained(snapshot.expires_at));
+        if creation.disk.details.labels == point.labels
+            && actual == expected.map(|snapshot| (snapshot.name.clone(), snapshot.created_at)).collect()
+        {
+            return Ok(());
+        }
+        let time = format_time(point.time);
+        let message =
+            format!("disk {name} already exists, with other labels or snapshots than the restore point {time}");
+        Err(EngineError::AlreadyExists(message).into())
     }
 
     /// Creates the disk `new_name` from a restore point of `name`, or returns it if it was created from that point.
@@ -98,19 +162,19 @@ impl Restorer<'_> {
         new_name: &DiskName,
         request: &BackupRestoreRequest,
     ) -> Result<(Creation, RestorePoint)> {
-        let (records, time) = (self.read_records(name).await?, request.at.unwrap_or(u64::MAX));
-        let is_deleted = |record: &BackupRecord| record.deleted_at.is_some_and(|deleted_at| deleted_at <= time);
+        let (records, retention) = futures::join!(self.read_records(name), self.read_retention());
+        let (records, time) = (records?, request.at.unwrap_or(u64::MAX));
         let candidates = records
             .iter()
             .filter(|(key, _)| request.id.as_ref().is_none_or(|id| *id == key.id.to_string()))
-            .filter(|(_, record)| !(request.skip_deleted && is_deleted(record)))
-            .filter_map(|(_, record)| Some((record, record.points.iter().rfind(|point| point.time <= time)?)));
-        let newest =
-            candidates.max_by_key(|(record, point)| (!is_deleted(record), point.time, record.deleted_at.is_none()));
+            .filter(|(_, record)| !(request.skip_deleted && record.find_deletion(time).is_some()))
+            .filter_map(|(_, record)| Some((record, record.find_point(request.at)?)));
+        let newest = candidates.max_by_key(|(record, point)| rank_candidate(record, point, time));
         let (record, point) = newest.ok_or_else(|| {
             // `not_found` would let a restore of all disks skip this one.
-            let is_unfinished =
-                |(_, record): &(_, BackupRecord)| record.points.is_empty() && record.deleted_at.is_none();
+            let is_unfinished = |(_, record): &(_, BackupRecord)| {
+                record.points.is_empty() && record.deleted_at.or(record.missing_since).is_none()
+            };
             if request.at.is_none() && records.iter().any(is_unfinished) {
                 return EngineError::Conflict(format!("the first backup of disk {name} has not finished"));
             }
@@ -129,7 +193,11 @@ impl Restorer<'_> {
                 let message = format!("the restore point {} of disk {name} is gone: {cause}", format_time(point.time));
                 Err(EngineError::Damaged(message).into())
             }
-            result => Ok((result?, self.describe_point(record, point))),
+            result => {
+                let creation = result?;
+                self.check_origin(&creation, record, point).await?;
+                Ok((creation, describe_point(record, point, retention.as_ref())))
+            }
         }
     }
 }

@@ -3,18 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use wakedisk_api::{BackupPass, BackupReport, BackupStatus};
 use wakedisk_engine::{EngineError, Metric};
 use wakedisk_format::BACKUP_SCHEDULE_KEY;
+use wakedisk_store::Environment;
 
+use crate::Backup;
 use crate::catalog::Catalog;
-use crate::dispatch::{Dispatcher, Peers};
+use crate::clock::{ClockTime, StoredClock, Timer};
+use crate::dispatch::{Dispatcher, Peers, retry_transient_errors};
 use crate::error::Result;
-use crate::pass::{Pass, Summaries, refresh_summaries};
-use crate::worker::{Task, Worker};
+use crate::pass::Pass;
+use crate::retention::Retention;
+use crate::settings::StoredSettings;
+use crate::source::Survey;
+use crate::summary::Summaries;
+use crate::worker::Worker;
 
 /// How often a host reads the schedule, and a coordinator publishes its progress.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -24,7 +32,7 @@ const FAILOVER_DELAY: Duration = Duration::from_secs(15);
 /// Times count from the Unix epoch.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Schedule {
-    /// Tells this target's snapshots at the source from those of other targets. Zero until the first pass.
+    /// The first value of that in the settings, and the one that release 0.5.0 uses. Zero until the first pass.
     target_id: u32,
     created_at: u64,
     coordinator: String,
@@ -34,14 +42,39 @@ struct Schedule {
     running: Option<BackupReport>,
     last_pass: Option<BackupPass>,
     error: Option<String>,
+    /// Started with `last_pass`.
+    #[serde(default)]
+    last_pass_timer: Option<Timer>,
 }
 
 impl Schedule {
-    fn compute_lag(&self, now: u64) -> u64 {
+    /// Returns the time since `last_pass` began, on the clock that cannot jump.
+    fn get_last_pass_age(&self, now: Option<ClockTime>) -> Option<Duration> {
+        now?.get_elapsed(self.last_pass_timer.as_ref()?)
+    }
+
+    /// The wall clock can step back, and the stored clock stops while no host runs, so the larger result counts.
+    fn compute_lag(&self, wall_seconds: u64, now: Option<ClockTime>) -> u64 {
         let get_current_at = |pass: &BackupPass| {
             pass.report.behind.iter().map(|problem| problem.current_at).fold(pass.started_at, u64::min)
         };
-        now.saturating_sub(self.last_pass.as_ref().map_or(self.created_at, get_current_at))
+        let min_now =
+            self.last_pass.as_ref().zip(self.get_last_pass_age(now)).map(|(pass, age)| pass.started_at + age.as_secs());
+        wall_seconds
+            .max(min_now.unwrap_or(0))
+            .saturating_sub(self.last_pass.as_ref().map_or(self.created_at, get_current_at))
+    }
+
+    /// Returns `last_pass` with the times that it would have if the clock had been as it is at `now`.
+    fn get_corrected_pass(&self, now: ClockTime) -> Option<BackupPass> {
+        let mut pass = self.last_pass.clone()?;
+        let max_start = now
+            .get_unix_seconds_ceiling()
+            .saturating_sub(self.get_last_pass_age(Some(now)).unwrap_or_default().as_secs());
+        let step = pass.started_at.saturating_sub(max_start);
+        let times = pass.report.behind.iter_mut().map(|problem| &mut problem.current_at).chain([&mut pass.started_at]);
+        times.for_each(|time| *time = time.saturating_sub(step));
+        Some(pass)
     }
 
     /// Returns the time until `host_name` may begin the next pass. The coordinator goes first, because it has the
@@ -57,43 +90,69 @@ impl Schedule {
 }
 
 impl Catalog {
-    pub async fn get_status(&self) -> Result<BackupStatus> {
-        let schedule: Schedule = self.read_object(BACKUP_SCHEDULE_KEY).await?.value;
+    /// `backup` is this host's part in the backup, if it has one.
+    pub async fn get_status(&self, backup: Option<&Backup>) -> Result<BackupStatus> {
+        let (schedule, settings) =
+            futures::try_join!(self.read_object::<Schedule>(BACKUP_SCHEDULE_KEY), self.read_settings())?;
+        let (schedule, now) = (schedule.value, backup.and_then(|backup| backup.scheduler.clock.get_known_time()));
         if schedule.target_id == 0 {
             let message = "this cluster is no backup target: none of its hosts has run with --backup-source";
             return Err(EngineError::NotFound(message.to_owned()).into());
         }
         let (lag_seconds, Schedule { coordinator, running, last_pass, error, reported_at, .. }) =
-            (schedule.compute_lag(self.get_unix_seconds()), schedule);
+            (schedule.compute_lag(self.get_unix_seconds(), now), schedule);
         let running = running.filter(|_| self.environment.get_unix_time() < reported_at + FAILOVER_DELAY);
-        Ok(BackupStatus { lag_seconds, coordinator, running, last_pass, error })
+        let source = settings.source.map(|source| source.to_string());
+        let retention = (!settings.retention.rules.is_empty()).then(|| settings.retention.to_string());
+        Ok(BackupStatus { lag_seconds, coordinator, running, last_pass, error, source, retention })
     }
+}
+
+fn generate_target_id(environment: &dyn Environment) -> u32 {
+    az::wrapping_cast::<u64, u32>(environment.generate_random()).max(1)
 }
 
 pub(crate) struct Scheduler {
     worker: Arc<Worker>,
     interval: Duration,
+    store_url: String,
+    pub clock: StoredClock,
     /// The newest version that this host has seen, and when it first saw that `reported_at`.
     schedule: Mutex<(Schedule, Instant)>,
     summaries: Mutex<Arc<Summaries>>,
 }
 
 impl Scheduler {
-    pub fn new(worker: Arc<Worker>, interval: Duration) -> Self {
+    pub fn new(worker: Arc<Worker>, interval: Duration, store_url: &str) -> Self {
+        let (clock, store_url) = (StoredClock::new(worker.catalog.clone()), store_url.to_owned());
         let schedule = Schedule { created_at: worker.catalog.get_unix_seconds(), ..Schedule::default() };
-        Self { worker, interval, schedule: Mutex::new((schedule, Instant::now())), summaries: Mutex::default() }
+        Self {
+            worker,
+            interval,
+            store_url,
+            clock,
+            schedule: Mutex::new((schedule, Instant::now())),
+            summaries: Mutex::default(),
+        }
     }
 
     pub fn get_metrics(&self) -> Vec<Metric> {
         let schedule = &self.schedule.lock().0;
-        let lag = schedule.compute_lag(self.worker.catalog.get_unix_seconds());
-        let behind_count = schedule.last_pass.as_ref().map_or(0, |pass| pass.report.behind_count);
+        let lag = schedule.compute_lag(self.worker.catalog.get_unix_seconds(), self.clock.get_known_time());
+        let report = schedule.last_pass.as_ref().map(|pass| &pass.report);
+        let (behind_count, disabled_count) =
+            report.map_or((0, 0), |report| (report.behind_count, report.disabled_count));
         vec![
             Metric::from_gauge("backup_lag_seconds", "Age of the oldest write that the backup may lack", lag as f64),
             Metric::from_gauge(
                 "backup_behind_disks",
                 "Disks that the last pass did not make current",
                 behind_count as f64,
+            ),
+            Metric::from_gauge(
+                "backup_disabled_disks",
+                "Disks whose changes cannot be copied while their tenant is disabled",
+                disabled_count as f64,
             ),
         ]
     }
@@ -109,7 +168,7 @@ impl Scheduler {
         let update = catalog.update_object(BACKUP_SCHEDULE_KEY, |schedule: &mut Schedule| {
             let is_new = schedule.target_id == 0;
             if is_new {
-                schedule.target_id = az::wrapping_cast::<u64, u32>(environment.generate_random()).max(1);
+                schedule.target_id = generate_target_id(&**environment);
                 schedule.created_at = catalog.get_unix_seconds();
             }
             edit(schedule) || is_new
@@ -120,7 +179,67 @@ impl Scheduler {
         Ok(schedule)
     }
 
+    /// Adds this host's retention to the stored settings, and gives a new target or a copy of one its id.
+    async fn register_settings(&self) -> Result<StoredSettings> {
+        let (first_id, worker) = (self.update_schedule(|_| false).await?.target_id, &self.worker);
+        let update = worker.catalog.update_settings(|settings| {
+            if settings.target_id == 0 {
+                settings.target_id = first_id;
+            } else if settings.store_url != self.store_url {
+                settings.target_id = generate_target_id(&*worker.environment);
+            }
+            settings.store_url = self.store_url.clone();
+            if !settings.retention.covers_retention(&worker.retention) {
+                settings.retention = worker.retention.merge_with(&settings.retention);
+            }
+        });
+        update.await
+    }
+
+    pub async fn refresh_summaries(&self, retention: &Retention, clock_id: u64) -> Arc<Summaries> {
+        let previous = self.summaries.lock().clone();
+        let summaries = Arc::new(previous.load_changes(&self.worker.catalog, retention, clock_id).await);
+        *self.summaries.lock() = summaries.clone();
+        summaries
+    }
+
+    /// Stores the source's current identity. A target without backups follows `backup-source` to any cluster.
+    async fn bind_source(&self, settings: &mut StoredSettings) -> Result<Survey> {
+        let (Worker { source, catalog, .. }, previous) = (&*self.worker, settings.source.clone());
+        let mut expected = previous.as_ref();
+        if expected.is_some() && catalog.stream_records(None, None).boxed().next().await.is_none() {
+            expected = None;
+        }
+        let survey = retry_transient_errors(|| source.survey_hosts(expected)).await?;
+        survey.require_source_host()?;
+        let identity = survey.identify_source(previous.as_ref()).await?;
+        if identity != previous {
+            let bind = |settings: &mut StoredSettings| {
+                if settings.source == previous {
+                    settings.source = identity.clone();
+                }
+            };
+            *settings = catalog.update_settings(bind).await?;
+        }
+        Ok(survey)
+    }
+
     pub async fn run_schedule(&self, peers: &dyn Peers) {
+        let run_clock = async {
+            loop {
+                self.clock
+                    .tick_if_due()
+                    .await
+                    .unwrap_or_else(|error| tracing::error!(%error, "cannot advance the backup's clock"));
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        futures::join!(run_clock, self.run_due_passes(peers));
+    }
+
+    async fn run_due_passes(&self, peers: &dyn Peers) {
+        // Each pass repeats this, and reports its failure.
+        drop(self.register_settings().await);
         loop {
             let delay = self.run_due_pass(peers).await.unwrap_or_else(|error| {
                 tracing::error!(%error, "cannot schedule a backup pass");
@@ -161,7 +280,8 @@ impl Scheduler {
         let report_while_coordinator = async {
             loop {
                 sleep(POLL_INTERVAL).await;
-                let running = BackupReport { behind: Vec::new(), ..BackupReport::clone(&report.lock()) };
+                let running =
+                    BackupReport { behind: Vec::new(), warnings: Vec::new(), ..BackupReport::clone(&report.lock()) };
                 if engine.is_draining() || !publish_progress(Some(running)).await? {
                     return Result::Ok(POLL_INTERVAL);
                 }
@@ -183,26 +303,44 @@ impl Scheduler {
         deadline: Option<Instant>,
         report: &Mutex<BackupReport>,
     ) -> Result<()> {
-        let (worker, started_at) = (&self.worker, self.worker.catalog.get_unix_seconds());
-        let Schedule { target_id, last_pass: previous, .. } = self.update_schedule(|_| false).await?;
-        let previous_summaries = self.summaries.lock().clone();
-        let summaries = Arc::new(refresh_summaries(worker, &previous_summaries).await);
-        drop(previous_summaries);
-        *self.summaries.lock() = summaries.clone();
-        let task = Task::BackUp { target_id, pass_id: worker.environment.generate_random() };
-        let dispatcher = Dispatcher::new(worker, peers);
-        let result = Pass { worker, dispatcher, task, deadline, previous, summaries: &summaries, report }.run().await;
+        let result = Box::pin(self.run_published_pass(peers, deadline, report)).await;
+        if let Err(error) = &result {
+            let message = Some(error.to_string());
+            self.update_schedule(|schedule| std::mem::replace(&mut schedule.error, message.clone()) != message).await?;
+        }
+        result
+    }
+
+    async fn run_published_pass(
+        &self,
+        peers: &dyn Peers,
+        deadline: Option<Instant>,
+        report: &Mutex<BackupReport>,
+    ) -> Result<()> {
+        let (worker, mut settings) = (&self.worker, self.register_settings().await?);
+        let previous_timer = self.schedule.lock().0.last_pass_timer;
+        let survey = &self.bind_source(&mut settings).await?;
+        let clock = self.clock.start_clock(survey.get_wall_clock()).await?;
+        let start = clock.get_time();
+        let (started_at, previous) = (start.unix_time.as_secs(), self.schedule.lock().0.get_corrected_pass(start));
+        let summaries = &*self.refresh_summaries(&settings.retention, start.clock_id).await;
+        let (dispatcher, settings) = (Dispatcher::new(worker, peers), &settings);
+        Pass { worker, dispatcher, settings, survey, clock, started_at, deadline, previous, summaries, report }
+            .run()
+            .await?;
+
         let pass =
-            BackupPass { started_at, finished_at: worker.catalog.get_unix_seconds(), report: report.lock().clone() };
+            BackupPass { started_at, finished_at: clock.get_time().unix_time.as_secs(), report: report.lock().clone() };
         let publish = self.update_schedule(|schedule| {
-            let is_newest = schedule.last_pass.as_ref().is_none_or(|last| last.started_at <= started_at);
-            match &result {
-                _ if !is_newest => {}
-                Ok(()) => (schedule.last_pass, schedule.error) = (Some(pass.clone()), None),
-                Err(error) => schedule.error = Some(error.to_string()),
+            // Only a pass that ran at the same time can be newer, whatever a clock that was restored says.
+            let is_concurrent = |timer: Timer| Some(timer) != previous_timer && timer.is_after(&start);
+            let is_newest = !schedule.last_pass_timer.is_some_and(is_concurrent);
+            if is_newest {
+                (schedule.last_pass, schedule.last_pass_timer) = (Some(pass.clone()), Some(start.start_timer()));
+                (schedule.target_id, schedule.error) = (settings.target_id, None);
             }
             is_newest
         });
-        publish.await.and(result)
+        publish.await.map(drop)
     }
 }

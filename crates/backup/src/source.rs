@@ -1,17 +1,27 @@
 //! The clients of the source cluster.
 
+mod identity;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use az::StrictAs;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use wakedisk_api::{ApiError, Client, ClientOptions, trim_setting, validate_token};
 use wakedisk_store::{Environment, Pool};
 
-use crate::error::Result;
+use self::identity::{ProbedHost, probe_host};
+pub(crate) use self::identity::{SourceIdentity, Survey};
+use crate::error::{BackupError, Result};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The next host is probed too if a probe has not been answered after this long.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub enum SourceToken {
@@ -75,16 +85,45 @@ impl Source {
         Self { config, environment, clients: Mutex::default() }
     }
 
-    /// Returns a client of the next host of the source that answers, or of the last one tried.
-    pub async fn select_host(&self) -> Result<Client> {
-        let mut clients = self.connect().await?;
-        let last = clients.pop().expect("a source has a URL");
-        for client in clients {
-            if client.with_timeout(PROBE_TIMEOUT).get_host().await.is_ok() {
-                return Ok(client);
+    /// Returns a client of the next host that reaches its store, and reports no other cluster than `expected`.
+    pub async fn select_host(&self, expected: Option<&SourceIdentity>) -> Result<Client> {
+        Ok(self.find_host(expected).await?.client)
+    }
+
+    async fn find_host(&self, expected: Option<&SourceIdentity>) -> Result<ProbedHost> {
+        let (mut clients, mut probes) = (self.connect().await?.into_iter(), FuturesUnordered::new());
+        let mut errors = Vec::<BackupError>::new();
+        loop {
+            probes.extend(clients.next().map(|client| probe_host(client, expected)));
+            match timeout(PROBE_HEDGE_DELAY, probes.next()).await {
+                Ok(Some(Err(error) | Ok(ProbedHost { mismatch: Some(error), .. }))) => errors.push(error.into()),
+                Ok(Some(Ok(host))) => return Ok(host),
+                Ok(None) => {
+                    return Err(errors.into_iter().min_by_key(BackupError::is_permanent).expect("a source has a URL"));
+                }
+                Err(_) => {}
             }
         }
-        Ok(last)
+    }
+
+    async fn probe_hosts(clients: Vec<Client>, expected: Option<&SourceIdentity>) -> Vec<ProbedHost> {
+        let probes =
+            Vec::from_iter(clients.into_iter().map(|client| timeout(PROBE_TIMEOUT, probe_host(client, expected))));
+        join_all(probes).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// Fails unless a host answers.
+    pub async fn survey_hosts(&self, expected: Option<&SourceIdentity>) -> Result<Survey> {
+        let hosts = Self::probe_hosts(self.connect().await?, expected).await;
+        Ok(Survey(if hosts.is_empty() { vec![self.find_host(expected).await?] } else { hosts }))
+    }
+
+    /// Like [`Self::select_host`], but returns every such host except that of `excluded`.
+    pub async fn list_other_hosts(&self, excluded: &Client, expected: Option<&SourceIdentity>) -> Result<Vec<Client>> {
+        let mut clients = self.connect().await?;
+        clients.retain(|client| client.api_url() != excluded.api_url());
+        let hosts = Self::probe_hosts(clients, expected).await.into_iter();
+        Ok(hosts.filter(|host| host.mismatch.is_none()).map(|host| host.client).collect())
     }
 
     /// Returns a client of each host, starting with another one at each call. Sends no request.

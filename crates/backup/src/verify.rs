@@ -3,17 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use wakedisk_api::BackupVerifyReport;
-use wakedisk_engine::{DiskName, EngineError, FsckOptions, FsckReport};
+use wakedisk_engine::{DiskName, EngineError, FsckOptions, FsckReport, TenantState};
 use wakedisk_format::BackupKey;
 
-use crate::dispatch::{Dispatcher, Peers};
+use crate::dispatch::{Dispatcher, Peers, RETRY_DELAYS, ResponseWatchdog};
 use crate::error::{BackupError, Result, allow_absent};
 use crate::record::Replica;
+use crate::replicas::{get_source_name, stream_replicas};
 use crate::restore::describe_missing_backup;
-use crate::worker::{JobResult, Outcome, Task, VerifyCursor, Worker};
+use crate::worker::{Outcome, Task, VerifyCursor, Worker};
 
 /// Leaves most of each host's jobs to the passes.
 const CONCURRENT_DISK_COUNT: usize = 8;
@@ -25,21 +27,39 @@ pub(crate) async fn verify_backups(
     name: Option<&DiskName>,
     report: &Mutex<BackupVerifyReport>,
 ) -> Result<()> {
-    let dispatcher = &Dispatcher::new(worker, peers);
+    let (dispatcher, recorded_replicas) = (&Dispatcher::new(worker, peers), &Mutex::new(BTreeSet::new()));
     let verify_disk = |(key, _): (BackupKey, _)| async move {
         let comparison = compare_with_source(dispatcher, &key, report).await;
-        let check = check_replicas(worker, &key).await.map_err(|error| error.to_string());
-        let mut report = report.lock();
-        report.disk_count += 1;
+        let check = check_replicas(worker, &key, recorded_replicas).await.map_err(|error| error.to_string());
+        report.lock().disk_count += 1;
         for reason in BTreeSet::from_iter([comparison, check].into_iter().filter_map(Result::err)) {
-            report.problem_count += 1;
-            if report.problems.len() < MAX_PROBLEM_COUNT {
-                report.problems.push(format!("{}: {reason}", key.name));
-            }
+            add_problem(report, &key.name, &reason);
         }
     };
     worker.catalog.stream_records(name, None).for_each_concurrent(CONCURRENT_DISK_COUNT, verify_disk).await;
-    name.filter(|_| report.lock().disk_count == 0).map_or(Ok(()), |name| Err(describe_missing_backup(name)))
+
+    let mut replicas = stream_replicas(&worker.engine, name);
+    while let Some(info) = replicas.try_next().await? {
+        // A job may have created it since its record was read, or purged it since it was listed.
+        if !recorded_replicas.lock().contains(&info.name)
+            && worker.catalog.find_replica_owner(&worker.engine, &info.name).await?.is_none()
+            && !matches!(worker.engine.get_disk_info(&info.name).await, Err(EngineError::NotFound(_)))
+        {
+            let reason =
+                format!("target: no intact record has replica {}, so its restore points are not listed", info.name);
+            add_problem(report, get_source_name(&info).as_ref().unwrap_or(&info.name), &reason);
+        }
+    }
+    let is_empty = *report.lock() == BackupVerifyReport::default();
+    name.filter(|_| is_empty).map_or(Ok(()), |name| Err(describe_missing_backup(name)))
+}
+
+fn add_problem(report: &Mutex<BackupVerifyReport>, name: &DiskName, reason: &str) {
+    let mut report = report.lock();
+    report.problem_count += 1;
+    if report.problems.len() < MAX_PROBLEM_COUNT {
+        report.problems.push(format!("{name}: {reason}"));
+    }
 }
 
 async fn compare_with_source(
@@ -47,24 +67,30 @@ async fn compare_with_source(
     key: &BackupKey,
     report: &Mutex<BackupVerifyReport>,
 ) -> Result<(), String> {
-    let count_result = |result: &JobResult| {
-        let mut report = report.lock();
-        report.compared_count += result.compared_count;
-        report.compared_bytes += result.data_bytes;
-    };
-    let mut task = Task::Verify(VerifyCursor::default());
+    let (mut task, mut watchdog, mut failure_count) =
+        (Task::Verify(VerifyCursor::default()), ResponseWatchdog::default(), 0);
     loop {
-        task = match dispatcher.run_job(key, task, count_result).await {
-            Outcome::Complete => return Ok(()),
-            Outcome::Incomplete(next_task) => next_task,
-            Outcome::Failed { reason, .. } => return Err(reason),
-        };
+        let sent_at = Instant::now();
+        let result = dispatcher.send_job(key, task.clone(), None).await;
+        report.lock().compared_count += result.compared_count;
+        report.lock().compared_bytes += result.data_bytes;
+        match (watchdog.check_result(&result, sent_at.elapsed()), RETRY_DELAYS.get(failure_count)) {
+            (Outcome::Complete, _) => return Ok(()),
+            (Outcome::Incomplete(_), _) if result.is_pending => {}
+            (Outcome::Incomplete(next_task), _) => (task, failure_count) = (next_task, 0),
+            (Outcome::Failed { is_permanent: false, .. }, Some(delay)) => {
+                failure_count += 1;
+                sleep(*delay).await;
+            }
+            (Outcome::Failed { reason, .. }, _) => return Err(reason),
+        }
     }
 }
 
 /// Fails unless every snapshot that the record names exists, and all its data has valid checksums.
-async fn check_replicas(worker: &Worker, key: &BackupKey) -> Result<()> {
+async fn check_replicas(worker: &Worker, key: &BackupKey, recorded_replicas: &Mutex<BTreeSet<DiskName>>) -> Result<()> {
     let (record, mut first_error) = (worker.catalog.read_record(key).await?.value, None);
+    recorded_replicas.lock().extend(record.replicas.iter().map(|replica| replica.name.clone()));
     for Replica { name: replica, is_damaged, .. } in
         record.replicas.iter().filter(|replica| !replica.contents.is_empty())
     {
@@ -98,6 +124,23 @@ async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> 
         Mutex::default(),
     );
     allow_absent(worker.engine.check_disks(&options, &report).await)?;
-    let FsckReport { problems, .. } = report.into_inner();
-    problems.into_iter().next().map_or(Ok(()), |problem| Err(EngineError::Damaged(problem).into()))
+    let FsckReport { problems, data_problem_count, keyless_disk_count, .. } = report.into_inner();
+    match problems.into_iter().next() {
+        Some(problem) if data_problem_count > 0 => Err(EngineError::Damaged(problem).into()),
+        // A problem of a log or an index affects no snapshot, and may be an outage.
+        Some(problem) => Err(EngineError::Conflict(problem).into()),
+        None if keyless_disk_count > 0 => check_keyless_replica(worker, replica).await,
+        None => Ok(()),
+    }
+}
+
+/// Fails unless the tenant of `replica` has been disabled or destroyed.
+async fn check_keyless_replica(worker: &Worker, replica: &DiskName) -> Result<()> {
+    let tenant = worker.engine.get_disk_info(replica).await?.details.tenant;
+    if let Some(name) = &tenant
+        && worker.engine.tenants.get_tenant(name).await?.state != TenantState::Enabled
+    {
+        return Ok(());
+    }
+    Err(EngineError::KeyUnavailable(format!("a key of replica {replica} is unavailable")).into())
 }

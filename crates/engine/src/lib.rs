@@ -32,8 +32,8 @@ pub use gc::{GcOptions, GcReport};
 pub use lifecycle::{
     Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage,
     DiskSpecification, DiskUsage, FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport,
-    Import, InheritedSnapshot, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo, TakeoverInfo, TakeoverState,
-    UsageCursor, UsagePage, UsageScan, WakeMode, check_labels,
+    Import, InheritedSnapshot, MAX_NAMED_SNAPSHOT_COUNT, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo,
+    TakeoverInfo, TakeoverState, UsageCursor, UsagePage, UsageScan, WakeMode, check_labels,
 };
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};

@@ -6,6 +6,8 @@ use crate::section::{append_section, decode_section};
 use crate::{Codec, DiskId, DiskName, FINALIZED_VERSION, FormatError};
 
 pub const BACKUP_SCHEDULE_KEY: &str = "backups/schedule";
+pub const BACKUP_SETTINGS_KEY: &str = "backups/settings";
+pub const BACKUP_CLOCK_KEY: &str = "backups/clock";
 const RECORDS_PREFIX: &str = "backups/disks/";
 const MARKER_SUFFIX: &str = ".exists";
 

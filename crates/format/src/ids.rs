@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_LENGTH: usize = 128;
-const REPLICA_PREFIX: &str = "backup-replica-";
+pub const REPLICA_PREFIX: &str = "backup-replica-";
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

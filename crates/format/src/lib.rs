@@ -32,7 +32,9 @@ mod snapshot_pages;
 mod tenant;
 mod zone;
 
-pub use backup::{BACKUP_SCHEDULE_KEY, BackupKey, decode_backup_object, encode_backup_object};
+pub use backup::{
+    BACKUP_CLOCK_KEY, BACKUP_SCHEDULE_KEY, BACKUP_SETTINGS_KEY, BackupKey, decode_backup_object, encode_backup_object,
+};
 pub use bucket_format::{BucketFormat, ClusterIdentity, FINALIZED_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use cipher::{KEY_SIZE, KeyBytes, KeyId, SecretKey, SectionCipher};
@@ -49,7 +51,7 @@ pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
 pub use ids::{
     AttachmentId, BucketId, ClusterId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId,
-    SnapshotId, SnapshotName, StreamIncarnation, TenantName, is_replica_name,
+    REPLICA_PREFIX, SnapshotId, SnapshotName, StreamIncarnation, TenantName, is_replica_name,
 };
 pub use invariants::Invariants;
 pub use log::{

@@ -30,6 +30,13 @@ pub struct DaemonConfig {
     pub backup: Option<BackupConfig>,
 }
 
+impl DaemonConfig {
+    /// Returns `store_name` without the endpoint, in which the hosts of one cluster may differ.
+    pub fn get_store_url(&self) -> &str {
+        self.store_name.rsplit_once(" at ").map_or(&self.store_name, |(url, _)| url)
+    }
+}
+
 /// Everything through which the daemon reaches the outside, so that the simulator can replace it.
 #[derive(Clone)]
 pub struct DaemonDependencies {

@@ -98,7 +98,9 @@ impl Daemon {
         let (config, metrics) = (Arc::new(config.clone()), Arc::new(Metrics::new()));
         let exports = Exports::new(config.clone(), engine.clone(), sockets, environment.clone(), metrics.clone());
         futures::join!(engine.finish_start(), exports.cordon.load(&engine)).0.map_err(describe_error)?;
-        let create_backup = |backup| Backup::new(backup, &config.engine.host_name, engine.clone(), environment.clone());
+        let create_backup = |backup| {
+            Backup::new(backup, &config.engine.host_name, config.get_store_url(), engine.clone(), environment.clone())
+        };
         let daemon = Arc::new(Self {
             backup: config.backup.as_ref().map(create_backup).map(Arc::new),
             exports,

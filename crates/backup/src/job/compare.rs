@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
-use wakedisk_api::{ByteRange, ChangeQuery, ImageExport, RangeDigest, Snapshot};
+use wakedisk_api::{ByteRange, ChangeQuery, ImageExport, RangeDigest, Snapshot, is_backup_snapshot};
 use wakedisk_engine::EngineError;
 
 use super::Job;
@@ -24,11 +24,14 @@ impl Job<'_> {
         let pairs = state.snapshots.iter().filter(|snapshot| keys.insert(get_content_key(snapshot)));
         let pairs: Vec<_> =
             pairs.filter_map(|snapshot| Some((snapshot, self.find_content(get_content_key(snapshot))?))).collect();
-        // A backup replaces the newest snapshot at each interval, so a longer comparison goes on in its successor.
-        let find_index = |id: &String| pairs.iter().position(|(snapshot, _)| snapshot.version == *id);
-        let first_index =
-            cursor.snapshot_id.as_ref().map_or(0, |id| find_index(id).unwrap_or(pairs.len().saturating_sub(1)));
-        let mut offset = cursor.offset;
+        let last_index = pairs.len().saturating_sub(1);
+        let (first_index, mut offset) =
+            match pairs.iter().position(|(snapshot, _)| Some(&snapshot.version) == cursor.snapshot_id.as_ref()) {
+                Some(index) => (index, cursor.offset),
+                // A backup replaces its base at each interval, so a longer comparison goes on in the successor.
+                None if cursor.is_base => (last_index, cursor.offset),
+                None => (0, 0),
+            };
         for (index, (snapshot, location)) in pairs.into_iter().enumerate().skip(first_index) {
             let is_due = index > first_index && Instant::now() >= self.deadline;
             let result = if is_due { Ok(false) } else { self.compare_snapshot(snapshot, location, &mut offset).await };
@@ -36,7 +39,8 @@ impl Job<'_> {
                 self.worker.catalog.mark_damaged(self.key, &location.replica).await?;
             }
             if !result? {
-                return Ok(Some(VerifyCursor { snapshot_id: Some(snapshot.version.clone()), offset }));
+                let is_base = index == last_index && is_backup_snapshot(&snapshot.name);
+                return Ok(Some(VerifyCursor { snapshot_id: Some(snapshot.version.clone()), offset, is_base }));
             }
             (offset, *compared_count) = (0, *compared_count + 1);
         }

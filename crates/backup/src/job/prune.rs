@@ -40,31 +40,18 @@ impl Job<'_> {
         }
         for replica in obsolete_replicas {
             match engine.delete_disk(&replica).await {
-                Err(EngineError::Damaged(_)) => engine.purge_damaged_heads(&replica).await?,
+                Err(EngineError::Damaged(_)) => match engine.purge_damaged_heads(&replica).await {
+                    // A fork depends on it. It stays in the record, so a later job tries again.
+                    Err(error @ EngineError::Conflict(_)) => {
+                        tracing::warn!(%replica, %error, "cannot purge a damaged replica");
+                        continue;
+                    }
+                    result => result?,
+                },
                 result => drop(allow_absent(result)?),
             }
             self.record.value.replicas.retain(|other| other.name != replica);
             self.save_record().await?;
-        }
-        Ok(())
-    }
-
-    /// The source has answered that the disk does not exist.
-    pub(super) async fn expire_deleted_disk(&mut self) -> Result<()> {
-        let (record, now) = (&mut self.record.value, self.worker.catalog.get_unix_seconds());
-        record.deleted_at.get_or_insert(now);
-        (record.pending_snapshot_id, record.partial, record.fingerprint) = (None, None, None);
-        record.remove_expired(&self.worker.retention, now);
-        if self.record.etag.is_some() {
-            Box::pin(self.save_and_prune()).await?;
-        }
-        if self.record.value.points.is_empty() {
-            let keys = [self.key.format_record_key(), self.key.format_marker_key()];
-            match self.record.etag.clone() {
-                // An undelete of the disk, or a restore of this bucket, can give the record restore points again.
-                Some(etag) => self.worker.engine.delete_objects_if(&keys, keys[0].clone(), etag).await?,
-                None => self.worker.catalog.delete_marker(self.key).await?,
-            }
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! Copies one snapshot of the source into a snapshot of a replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
-use wakedisk_api::{ErrorKind, ExportRequest, ImageExport, Labels, Snapshot};
+use wakedisk_api::{ErrorKind, ExportRequest, ImageExport, Snapshot};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{
     ContentVersion, Disk, DiskInfo, DiskName, DiskSpecification, EngineError, ForkSpecification, SnapshotName, WakeMode,
@@ -15,6 +15,7 @@ use super::{Job, SourceState, describe_change};
 use crate::copy::Copier;
 use crate::error::{BackupError, Result, allow_absent, allow_not_found};
 use crate::record::{Base, Location, PartialContent, Replica, get_content_key};
+use crate::replicas::build_replica_labels;
 use crate::tenants::ensure_tenant;
 
 /// The state of a replica from which a transfer starts.
@@ -74,8 +75,23 @@ impl Job<'_> {
         }
     }
 
+    /// Returns whether the current replica has no room for a snapshot, although a new one would have it.
+    fn is_replica_full(&self, state: &SourceState) -> bool {
+        self.record.value.get_current_replica().is_some_and(|Replica { name, contents, .. }| {
+            let snapshot_count = self.replica_snapshots.iter().filter(|(replica, _)| replica == name).count();
+            snapshot_count as u64 >= self.worker.max_replica_snapshot_count && {
+                let needed_keys: BTreeSet<_> = state.snapshots.iter().map(get_content_key).collect();
+                contents.keys().any(|key| !needed_keys.contains(key))
+            }
+        })
+    }
+
     async fn choose_start(&mut self, state: &SourceState, index: usize) -> Result<Start> {
         let snapshot = &state.snapshots[index];
+        if self.is_replica_full(state) {
+            self.record.value.partial = None;
+            self.add_replica().await?;
+        }
         if let Some(PartialContent { content_key, base, offset, location }) = &self.record.value.partial
             && content_key == get_content_key(snapshot)
             && self.is_usable(location)
@@ -140,7 +156,7 @@ impl Job<'_> {
             Some(name) => name,
             None => self.add_replica().await?,
         };
-        let labels = Labels::from([("backup/name".to_owned(), self.key.name.to_string())]);
+        let labels = build_replica_labels(self.key);
         if let Some(Location { replica, snapshot, .. }) = parent {
             match Box::pin(engine.fork_disk(ForkSpecification {
                 labels: labels.clone(),

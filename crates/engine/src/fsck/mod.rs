@@ -84,6 +84,8 @@ pub struct FsckReport {
     /// Disks whose key is unavailable. That is no problem of their data, of which only the checksums are verified.
     pub keyless_disk_count: u64,
     pub problem_count: u64,
+    /// The problems of heads, manifests and packs, as opposed to those of logs and indexes. Only this host's are counted.
+    pub data_problem_count: u64,
     /// The first of the problems.
     pub problems: Vec<String>,
 }
@@ -101,6 +103,7 @@ impl FsckReport {
         self.unreferenced_pack_count += other.unreferenced_pack_count;
         self.shared_bytes += other.shared_bytes;
         self.keyless_disk_count += other.keyless_disk_count;
+        self.data_problem_count += other.data_problem_count;
         self.problem_count += other.problem_count.max(other.problems.len() as u64);
         self.problems.extend(other.problems.into_iter().take(MAX_REPORTED_PROBLEM_COUNT - self.problems.len()));
     }
@@ -191,13 +194,16 @@ impl Checker<'_> {
                 self.attribute_entries.lock().add_head(&stored);
             }
             report.map(|report| FsckReport {
+                data_problem_count: report.problems.len() as u64,
                 problems: report.problems.into_iter().chain(index_problem).collect(),
                 ..report
             })
         };
-        let mut report = check_head
-            .await
-            .unwrap_or_else(|error| FsckReport { problems: vec![error.to_string()], ..FsckReport::default() });
+        let mut report = check_head.await.unwrap_or_else(|error| FsckReport {
+            problems: vec![error.to_string()],
+            data_problem_count: matches!(error, EngineError::Damaged(_)).into(),
+            ..FsckReport::default()
+        });
         // `next_key` was listed before the head was read. Commands reach only a name's newest incarnation.
         if let Some(next_key) = next_key.as_ref().filter(|_| report.disk_count > 0) {
             let (key, next_key) = (HeadStore::format_key(key), HeadStore::format_key(next_key));

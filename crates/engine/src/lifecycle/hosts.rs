@@ -84,6 +84,16 @@ impl DiskManager {
         self.descriptors.read_descriptor(Class::Control, self.logs.wait_for_active().await.id).await.map(drop)
     }
 
+    /// Returns this host's log, and whether the bucket has the log `other_id`. Descriptors are never deleted, so a copy of
+    /// the bucket has exactly the logs that began before it was made, and its own.
+    pub async fn compare_log(&self, other_id: Option<LogId>) -> (LogId, bool) {
+        let own_id = self.logs.wait_for_active().await.id;
+        let Some(key) = other_id.filter(|id| *id != own_id).map(wakedisk_format::keys::format_descriptor_key) else {
+            return (own_id, true);
+        };
+        (own_id, self.store.get(Class::Control.into(), &key, None).await.is_some())
+    }
+
     /// Returns what [`Self::write_cordon`] last stored under this host's name.
     pub async fn read_cordon(&self) -> bool {
         self.descriptors.read_cordon(&self.config.host_name).await

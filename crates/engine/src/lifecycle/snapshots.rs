@@ -18,7 +18,7 @@ use crate::util::precondition::check_snapshot_version;
 use crate::util::request_scope::RequestScope;
 
 /// These bound the memory of listing, GC and fsck, which read all snapshots of a disk. Neither refuses an export.
-const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
+pub const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
 pub(super) const MAX_SNAPSHOT_COUNT: u64 = 2 * MAX_NAMED_SNAPSHOT_COUNT;
 
 #[derive(Debug, Clone, PartialEq, Eq)]

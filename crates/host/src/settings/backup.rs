@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use wakedisk_api::{ClientOptions, is_cleartext_network_url, parse_api_url};
 use wakedisk_backup::{BackupConfig, KeepRule, Retention, SourceConfig, SourceToken};
+use wakedisk_engine::MAX_NAMED_SNAPSHOT_COUNT;
 
 use super::parsers::{parse_duration, parse_retention};
 
@@ -63,7 +64,12 @@ impl BackupSettings {
         let options = ClientOptions { tls_ca: self.backup_tls_ca.clone(), ..ClientOptions::default() };
         let (api_urls, token) = (self.backup_source.clone(), SourceToken::File(token_file));
         let source = SourceConfig { api_urls, token, options };
-        Ok(Some(BackupConfig { source, interval: self.backup_interval, retention }))
+        Ok(Some(BackupConfig {
+            source,
+            interval: self.backup_interval,
+            retention,
+            max_replica_snapshot_count: MAX_NAMED_SNAPSHOT_COUNT,
+        }))
     }
 }
 

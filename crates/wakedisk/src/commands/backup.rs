@@ -1,4 +1,4 @@
-//! `backup run`, `status`, `verify` and `restore`. All are sent to the backup's target.
+//! `backup run`, `status`, `verify`, `restore` and `accept`. All are sent to the backup's target.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -6,8 +6,9 @@ use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use wakedisk_api::{
-    ApiError, BackupListQuery, BackupProblem, BackupReport, BackupRestoreRequest, BackupStatus, BackupVerifyReport,
-    BackupVerifyRequest, Client, DiskBackup, DiskBackupList, ErrorKind, Restoration, RestorePoint, format_size,
+    ApiError, BackupAcceptRequest, BackupAcceptance, BackupListQuery, BackupProblem, BackupReport,
+    BackupRestoreRequest, BackupStatus, BackupVerifyReport, BackupVerifyRequest, Client, DiskBackup, DiskBackupList,
+    ErrorKind, Restoration, RestorePoint, format_size,
 };
 
 use super::maintenance::{check_damage, format_findings};
@@ -26,6 +27,8 @@ pub enum BackupCommand {
     Verify(ClientCommand<VerifyArgs>),
     /// Create disks from their restore points. Copies no data, needs no source, and overwrites no disk
     Restore(ClientCommand<RestoreArgs>),
+    /// Accept a change that may end in the loss of restore points, and that the target therefore does not follow by itself
+    Accept(ClientCommand<AcceptArgs>),
 }
 
 impl BackupCommand {
@@ -35,6 +38,7 @@ impl BackupCommand {
             Self::Status(command) => command.run().await,
             Self::Verify(command) => command.run().await,
             Self::Restore(command) => command.run().await,
+            Self::Accept(command) => command.run().await,
         }
     }
 }
@@ -50,7 +54,17 @@ fn format_behind(report: &BackupReport) -> String {
     let format_problem = |BackupProblem { name, current_at, reason }: &BackupProblem| {
         format!("{name} is behind since {}: {reason}", format_timestamp(*current_at))
     };
+    let counts = [
+        (report.disabled_count, "disks of tenants that are disabled or destroyed at the source may lack changes"),
+        (
+            report.unconfirmed_count,
+            "missing disks are kept, because a source of release 0.5.0 cannot confirm a deletion",
+        ),
+    ];
+    let counts = counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}"));
+    let warnings = report.warnings.iter().cloned().chain(counts).map(|warning| format!("warning: {warning}\n"));
     format_findings(&Vec::from_iter(report.behind.iter().map(format_problem)), report.behind_count)
+        + &String::from_iter(warnings)
 }
 
 #[derive(clap::Args)]
@@ -85,13 +99,15 @@ pub struct StatusArgs {
 #[derive(Serialize)]
 #[serde(untagged)]
 pub enum StatusOutput {
-    Cluster(BackupStatus),
+    Cluster(Box<BackupStatus>),
     Disk(DiskBackupList),
 }
 
 fn format_status(status: &BackupStatus) -> String {
     let lag = humantime::format_duration(Duration::from_secs(status.lag_seconds));
     let mut fields = vec![("lag", lag.to_string()), ("coordinator", status.coordinator.clone())];
+    fields.extend(status.source.clone().map(|source| ("source", source)));
+    fields.extend(status.retention.clone().map(|retention| ("retention", retention)));
     let last_pass = status.last_pass.as_ref().map(|pass| {
         let (start, seconds) = (format_timestamp(pass.started_at), pass.finished_at.saturating_sub(pass.started_at));
         format!("{start}, {seconds} s; {}", format_totals(&pass.report))
@@ -102,11 +118,18 @@ fn format_status(status: &BackupStatus) -> String {
     format_fields(fields) + &status.last_pass.as_ref().map(|pass| format_behind(&pass.report)).unwrap_or_default()
 }
 
-fn format_backup(DiskBackup { name, id, deleted_at, restore_points }: &DiskBackup) -> String {
+fn format_backup(DiskBackup { name, id, deleted_at, missing_since, restore_points }: &DiskBackup) -> String {
     let deletion = deleted_at.map(|time| format!(", deleted at the source by {}", format_timestamp(time)));
+    let deletion =
+        deletion.or(missing_since.map(|time| format!(", missing at the source since {}", format_timestamp(time))));
     let format_row = |point: &RestorePoint| {
         let expiry = point.expires_at.map_or("-".to_owned(), format_timestamp);
-        let state = if point.damaged { "damaged" } else { "ok" }.to_owned();
+        let state = match (point.damaged, point.may_lack_writes) {
+            (true, _) => "damaged",
+            (false, true) => "last-flush",
+            (false, false) => "ok",
+        }
+        .to_owned();
         [format_timestamp(point.time), format_size(point.size), point.snapshots.len().to_string(), expiry, state]
     };
     let table = format_table(["TIME", "SIZE", "SNAPSHOTS", "EXPIRES", "STATE"], restore_points.iter().map(format_row));
@@ -119,7 +142,7 @@ impl Action for StatusArgs {
     async fn execute(&self, client: &Client) -> anyhow::Result<StatusOutput> {
         Ok(match &self.name {
             Some(name) => StatusOutput::Disk(client.get_disk_backups(name).await?),
-            None => StatusOutput::Cluster(client.get_backup_status().await?),
+            None => StatusOutput::Cluster(client.get_backup_status().await?.into()),
         })
     }
 
@@ -252,8 +275,11 @@ impl RestoreArgs {
 
 fn format_restoration(Restoration { creation, restore_point }: &Restoration) -> String {
     let (name, time) = (&creation.disk.name, format_timestamp(restore_point.time));
-    let warning =
-        if restore_point.damaged { "; WARNING: its replica is damaged, so its data may be wrong" } else { "" };
+    let warning = match (restore_point.damaged, restore_point.may_lack_writes) {
+        (true, _) => "; WARNING: its replica is damaged, so its data may be wrong",
+        (false, true) => "; its host had been taken over, so it may lack the writes since the last flush",
+        (false, false) => "",
+    };
     match creation.already_existed {
         true => format!("{name} was restored from {time} before, and keeps what was written since{warning}\n"),
         false => format!("restored {name} from {time}{warning}\n"),
@@ -287,6 +313,52 @@ impl Action for RestoreArgs {
         anyhow::ensure!(output.failed.is_empty(), "disks that were not restored: {}", output.failed.len());
         anyhow::ensure!(!output.restored.is_empty(), "no disk was restored");
         Ok(())
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum AcceptedChange {
+    /// Back up the cluster to which --backup-source leads now, after a move or a rebuild
+    Source,
+    /// Apply this host's --backup-keep and --backup-keep-deleted, although they are shorter than the stored ones
+    Retention,
+    /// Make the tenant NAME follow the one that has this name at the source now
+    Tenant,
+    /// Count the disk NAME, which the source has lost, as deleted, so that its backup expires
+    Deletion,
+}
+
+#[derive(clap::Args)]
+pub struct AcceptArgs {
+    change: AcceptedChange,
+    /// Name of the tenant, or of the disk at the source
+    name: Option<String>,
+    /// With `deletion`, select every missing disk
+    #[arg(long, conflicts_with = "name")]
+    all: bool,
+}
+
+impl Action for AcceptArgs {
+    type Output = BackupAcceptance;
+
+    async fn execute(&self, client: &Client) -> anyhow::Result<BackupAcceptance> {
+        let mut request = BackupAcceptRequest::default();
+        match (self.change, self.name.clone(), self.all) {
+            (AcceptedChange::Source, None, false) => request.source = true,
+            (AcceptedChange::Retention, None, false) => request.retention = true,
+            (AcceptedChange::Tenant, Some(name), _) => request.tenant = Some(name),
+            (AcceptedChange::Deletion, Some(name), _) => request.deletion = Some(name),
+            (AcceptedChange::Deletion, None, true) => request.all_deletions = true,
+            _ => {
+                let message = "expected `source`, `retention`, `tenant NAME`, `deletion NAME` or `deletion --all`";
+                return Err(ApiError::invalid_argument(message).into());
+            }
+        }
+        Ok(client.accept_backup_changes(&request).await?)
+    }
+
+    fn format_output(&self, acceptance: &BackupAcceptance) -> String {
+        acceptance.changes.join("\n")
     }
 }
 

@@ -79,7 +79,16 @@ async fn each_scope_reaches_only_its_routes() {
     assert_eq!(list_allowed_routes("reader").await, select_routes(is_read_only));
     assert_eq!(list_allowed_routes("scraper").await, ["GET /metrics"]);
     let is_for_backup = |route: &str| {
-        let queries = ["disks", "disks/{name}", "host", "openapi.json", "tenants", "tenants/{tenant}"];
+        let queries = [
+            "cluster",
+            "disks",
+            "disks/{name}",
+            "disks/{name}/tombstones/{id}",
+            "host",
+            "openapi.json",
+            "tenants",
+            "tenants/{tenant}",
+        ];
         route.contains("/v1/exports")
             || route.ends_with("/snapshots")
             || route.ends_with("/snapshots/{snapshot}")

@@ -1,9 +1,15 @@
 //! A source cluster and its backup target.
 
 mod campaign;
+mod clocks;
+mod damage;
 mod faults;
+mod history;
+
 mod restore_points;
 mod retention;
+mod source_identity;
+mod stalls;
 mod tenants;
 
 use std::ops::Range;
@@ -15,14 +21,18 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tokio::time::Instant;
-use wakedisk_api::{BackupReport, BackupRestoreRequest, BackupVerifyReport, Client, RestorePoint, WakeRequest};
+use wakedisk_api::{
+    ApiError, BackupAcceptRequest, BackupReport, BackupRestoreRequest, BackupVerifyReport, Client, RestorePoint,
+    WakeRequest,
+};
 use wakedisk_backup::{BackupConfig, Retention, SourceConfig, SourceToken};
 use wakedisk_block::{BLOCK_BYTES, BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{DiskName, EngineConfig, GcConfig, WakeMode};
 use wakedisk_test_support::{Connection, MemoryStore, Method};
 
-use crate::fixture::{Cluster, Host};
+use crate::fixture::{Cluster, Host, START_TIME};
 
+const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
 
 fn parse_name(name: &str) -> DiskName {
@@ -50,12 +60,20 @@ struct Options {
     keep_deleted: Duration,
     /// Of the source and of the target.
     has_key_stores: [bool; 2],
+    max_replica_snapshot_count: u64,
 }
 
 impl Default for Options {
     /// After the first one, only the test starts passes.
     fn default() -> Self {
-        Self { host_count: 1, interval: 24 * HOUR, keep: "30d", keep_deleted: 24 * HOUR, has_key_stores: [false; 2] }
+        Self {
+            host_count: 1,
+            interval: 24 * HOUR,
+            keep: "30d",
+            keep_deleted: 24 * HOUR,
+            has_key_stores: [false; 2],
+            max_replica_snapshot_count: wakedisk_engine::MAX_NAMED_SNAPSHOT_COUNT,
+        }
     }
 }
 
@@ -85,6 +103,7 @@ impl Pair {
                 options: source_cluster.get_client_options(),
             },
             interval: options.interval,
+            max_replica_snapshot_count: options.max_replica_snapshot_count,
             retention: Retention {
                 rules: options.keep.split(',').map(|rule| rule.parse().unwrap()).collect(),
                 keep_deleted: options.keep_deleted,
@@ -142,6 +161,37 @@ impl Pair {
         // Restore points of different seconds can be selected by time.
         tokio::time::sleep(Duration::from_secs(2)).await;
         report
+    }
+
+    async fn expect_failed_pass(&self) -> ApiError {
+        get_streaming_client(self.target()).run_backup(drop).await.unwrap_err()
+    }
+
+    async fn accept_changes(&self, request: BackupAcceptRequest) {
+        self.target().client.accept_backup_changes(&request).await.unwrap();
+    }
+
+    /// Replaces the target's first host by one with the settings that `edit` has changed.
+    async fn restart_target(&mut self, edit: impl FnOnce(&mut BackupConfig)) {
+        edit(self.target_cluster.backup.as_mut().unwrap());
+        self.targets[0].process.crash();
+        self.targets[0] = self.target_cluster.start_host(configure_engine).await;
+        tokio::time::sleep(Duration::from_secs(40)).await;
+    }
+
+    /// Makes the source's first URL lead to a new cluster with `store`.
+    async fn replace_source(&mut self, store: MemoryStore, store_name: Option<&str>) {
+        self.sources[0].process.crash();
+        let mut cluster = self.source_cluster.create_neighbour();
+        (cluster.store, cluster.store_name) = (store, store_name.map(str::to_owned));
+        cluster.key_store = self.source_cluster.key_store.as_ref().map(|_| MemoryStore::new());
+        self.sources[0] = cluster.start_host(configure_engine).await;
+        cluster.pass_listener("host-0", &self.sources[0]);
+        self.source_cluster = cluster;
+    }
+
+    fn get_unix_seconds(&self) -> u64 {
+        (START_TIME + self.source_cluster.clock_start.unwrap().elapsed()).as_secs()
     }
 
     /// Returns the number of blocks that were copied.
@@ -221,6 +271,12 @@ fn record_requests(host: &Host) -> Arc<Mutex<Vec<(Method, String)>>> {
         None
     });
     requests
+}
+
+fn copy_store(store: &MemoryStore) -> MemoryStore {
+    let copy = MemoryStore::new();
+    store.list_keys("").iter().for_each(|key| copy.set_object(key, store.get_object(key)));
+    copy
 }
 
 async fn collect_garbage(host: &Host) {

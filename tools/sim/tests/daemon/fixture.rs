@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -148,7 +148,7 @@ impl Transport for Network {
 
 pub const START_TIME: Duration = Duration::from_secs(1_800_000_000);
 
-struct SynchronizedProcess(Process, Instant);
+struct SynchronizedProcess(Process, Instant, Arc<AtomicI64>);
 
 impl Environment for SynchronizedProcess {
     fn get_boot_time(&self) -> Duration {
@@ -156,7 +156,7 @@ impl Environment for SynchronizedProcess {
     }
 
     fn get_unix_time(&self) -> Duration {
-        START_TIME + self.1.elapsed()
+        Duration::from_secs(START_TIME.as_secs().saturating_add_signed(self.2.load(Relaxed))) + self.1.elapsed()
     }
 
     fn generate_random(&self) -> u64 {
@@ -180,6 +180,9 @@ pub struct Cluster {
     pub backup: Option<BackupConfig>,
     /// If set, all hosts have the same wall clock, which shows `START_TIME` at this instant.
     pub clock_start: Option<Instant>,
+    /// The seconds by which that clock is wrong.
+    pub clock_offset: Arc<AtomicI64>,
+    pub store_name: Option<String>,
     /// The text of the token file, in place of [`TOKEN_SCOPES`].
     pub token_file: Option<String>,
     zones: Zones,
@@ -241,7 +244,7 @@ impl Cluster {
         configure(&mut engine, &connection);
         let config = DaemonConfig {
             engine,
-            store_name: "memory".to_owned(),
+            store_name: self.store_name.clone().unwrap_or("memory".to_owned()),
             api_timeout: Duration::from_secs(60),
             tls_ca: None,
             is_cleartext_allowed: true,
@@ -259,7 +262,7 @@ impl Cluster {
             backend: connection.clone(),
             cache: Arc::new(Cache::with_storage(Arc::new(MemoryStorage::new()), 0)),
             environment: match self.clock_start {
-                Some(start) => Arc::new(SynchronizedProcess(process.clone(), start)),
+                Some(start) => Arc::new(SynchronizedProcess(process.clone(), start, self.clock_offset.clone())),
                 None => Arc::new(process.clone()),
             },
             sockets: Arc::new(MockSockets(socket.clone())),
@@ -280,6 +283,19 @@ impl Cluster {
         let mut hosts = self.network.0.lock();
         let target = hosts[successor.client.api_url().trim_start_matches("http://")].clone();
         hosts.insert(host_name.to_owned(), target);
+    }
+
+    /// Makes `host_name` answer like a release that has no route whose path contains one of `fragments`.
+    pub fn hide_routes(&self, host_name: &str, fragments: &'static [&'static str]) {
+        let mut hosts = self.network.0.lock();
+        let router = &mut hosts.get_mut(host_name).unwrap().1;
+        let hide_route = move |mut request: axum::extract::Request| {
+            if fragments.iter().any(|fragment| request.uri().path().contains(fragment)) {
+                *request.uri_mut() = axum::http::Uri::from_static("/v1/unknown");
+            }
+            request
+        };
+        *router = Router::new().fallback_service(router.clone().map_request(hide_route));
     }
 
     pub fn get_probe_count(&self) -> usize {

@@ -56,6 +56,7 @@ fn is_backup_route(method: &Method, path: &str) -> bool {
     match path {
         "/v1/host" | "/v1/openapi.json" | "/v1/disks" | "/v1/disks/{name}" => method.is_safe(),
         "/v1/disks/{name}/snapshots" | "/v1/disks/{name}/snapshots/{snapshot}" => true,
+        "/v1/cluster" | "/v1/disks/{name}/tombstones/{id}" => method.is_safe(),
         "/v1/tenants" | "/v1/tenants/{tenant}" => method.is_safe(),
         _ => path.starts_with("/v1/exports"),
     }

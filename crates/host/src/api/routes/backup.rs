@@ -1,21 +1,26 @@
-//! `/v1/backup`: the routes of a backup target.
+//! `/v1/backup`: the routes of a backup target, and those that a source has only for its targets.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Response;
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, BackupListQuery, BackupNamePage, BackupReport, BackupRestoreRequest, BackupStatus, BackupVerifyReport,
-    BackupVerifyRequest, DiskBackupList, ErrorKind, Progress, Restoration,
+    ApiError, BackupAcceptRequest, BackupAcceptance, BackupListQuery, BackupNamePage, BackupReport,
+    BackupRestoreRequest, BackupStatus, BackupVerifyReport, BackupVerifyRequest, ClusterInfo, ClusterQuery,
+    DiskBackupList, ErrorKind, Progress, Restoration,
 };
 use wakedisk_backup::{Backup, BackupError, Catalog, JobRequest, JobResult, Restorer};
+use wakedisk_engine::{DiskName, is_replica_name};
 
 use super::Routes;
+use super::deletion::parse_disk_id;
 use super::disks::describe_creation;
-use super::extract::{JsonBody, NamePath, QueryParameters, parse_name, parse_new_name};
+use super::extract::{JsonBody, NamePath, PathSegments, QueryParameters, parse_name, parse_new_name};
 use super::maintenance::stream_progress;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
@@ -28,7 +33,10 @@ pub fn build_routes() -> Routes {
         .routes(routes!(list_backup_names))
         .routes(routes!(get_disk_backups))
         .routes(routes!(restore_backup))
+        .routes(routes!(accept_backup_changes))
         .routes(routes!(run_backup_job))
+        .routes(routes!(get_cluster))
+        .routes(routes!(find_tombstone))
 }
 
 impl From<BackupError> for HostError {
@@ -53,11 +61,27 @@ fn create_restorer(daemon: &Daemon) -> Restorer<'_> {
     Restorer { catalog: Catalog::new(&daemon.engine, daemon.environment.clone()), engine: &daemon.engine, retention }
 }
 
+/// Fails if this host runs backups, and `name` is a replica that one of them uses.
+pub(super) async fn refuse_used_replica(daemon: &Daemon, name: &DiskName) -> HostResult<()> {
+    if daemon.backup.is_none() || !is_replica_name(name.as_str()) {
+        return Ok(());
+    }
+    let catalog = create_restorer(daemon).catalog;
+    let Some(owner) = daemon.run_query(Box::pin(catalog.find_replica_owner(&daemon.engine, name))).await? else {
+        return Ok(());
+    };
+    let message = format!(
+        "disk {name} holds the restore points of disk {owner}, and only their expiry removes them: to retire this target, \
+         first remove --backup-source"
+    );
+    Err(HostError::new(ErrorKind::Conflict, message))
+}
+
 /// Show how far the backup is behind its source, and why
 #[utoipa::path(get, path = "/v1/backup", tag = "backup",
     responses((status = OK, body = BackupStatus), (status = "default", body = ApiError)))]
 async fn get_backup_status(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<BackupStatus>> {
-    daemon.run_query(create_restorer(&daemon).catalog.get_status()).await.map(Json)
+    daemon.run_query(create_restorer(&daemon).catalog.get_status(daemon.backup.as_deref())).await.map(Json)
 }
 
 /// Back up every disk of the source now
@@ -127,6 +151,61 @@ async fn restore_backup(
     let (creation, restore_point) = daemon.run_with_timeout(restorer.restore_disk(&name, &new_name, &request)).await?;
     tracing::info!(disk = %new_name, source_name = %name, time = restore_point.time, "disk was restored from its backup");
     Ok(Json(Restoration { creation: describe_creation(creation), restore_point }))
+}
+
+/// Accept a change that may end in the loss of restore points
+///
+/// A target follows none of these by itself.
+#[utoipa::path(post, path = "/v1/backup/accept", tag = "backup", request_body = BackupAcceptRequest,
+    responses((status = OK, body = BackupAcceptance), (status = "default", body = ApiError)))]
+async fn accept_backup_changes(
+    State(daemon): State<Arc<Daemon>>,
+    JsonBody(request): JsonBody<BackupAcceptRequest>,
+) -> HostResult<Json<BackupAcceptance>> {
+    daemon.run_with_timeout(get_backup(&daemon)?.accept_changes(&request)).await.map(Json)
+}
+
+/// Identify this host's cluster
+///
+/// Reads the bucket, so an emptied one shows as another cluster.
+#[utoipa::path(get, path = "/v1/cluster", tag = "backup", params(ClusterQuery),
+    responses((status = OK, body = ClusterInfo), (status = "default", body = ApiError)))]
+async fn get_cluster(
+    State(daemon): State<Arc<Daemon>>,
+    QueryParameters(query): QueryParameters<ClusterQuery>,
+) -> HostResult<Json<ClusterInfo>> {
+    let other_id = query.log_id.map(|text| text.parse()).transpose();
+    let other_id = other_id.map_err(|error| HostError::invalid_argument(format!("log_id: {error}")))?;
+    let read = async {
+        let (id, log) = futures::join!(daemon.engine.get_cluster_id(), daemon.engine.compare_log(other_id));
+        id.map(|id| (id, log))
+    };
+    let (id, (log_id, has_log)) = daemon.run_query(read).await?;
+    Ok(Json(ClusterInfo {
+        id: id.to_string(),
+        store_url: daemon.config.get_store_url().to_owned(),
+        log_id: log_id.to_string(),
+        has_log,
+        unix_milliseconds: daemon.environment.get_unix_time().as_millis().saturating_as(),
+    }))
+}
+
+/// Confirm that a disk was deleted
+///
+/// Succeeds only if the bucket records that the disk with this `id` was deleted under this name. Fails with `not_found` if
+/// it has no trace of the disk, and with `conflict` if the disk exists.
+#[utoipa::path(get, path = "/v1/disks/{name}/tombstones/{id}", tag = "backup",
+    params(("name" = String, Path), ("id" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn find_tombstone(
+    State(daemon): State<Arc<Daemon>>,
+    PathSegments((name, id)): PathSegments<(String, String)>,
+) -> HostResult<StatusCode> {
+    let (name, id) = (parse_name(&name)?, parse_disk_id(id)?);
+    match daemon.run_query(daemon.engine.has_tombstone(&name, id)).await? {
+        true => Ok(StatusCode::NO_CONTENT),
+        false => Err(HostError::new(ErrorKind::NotFound, format!("disk {name} with id {id} has no tombstone"))),
+    }
 }
 
 /// Run one job of another host's backup pass

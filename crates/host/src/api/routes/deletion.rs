@@ -13,6 +13,7 @@ use wakedisk_api::{
 use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError};
 
 use super::Routes;
+use super::backup::refuse_used_replica;
 use super::disks::describe_creation;
 use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_new_name};
 use crate::auth::restrictions::Restrictions;
@@ -56,6 +57,7 @@ fn redact_error(error: HostError, principal: &Principal, kind: ErrorKind, messag
 #[utoipa::path(post, path = "/v1/disks/{name}/delete", tag = "disks", params(("name" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
+    refuse_used_replica(&daemon, &name).await?;
     daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?;
     tracing::info!(disk = %name, "disk was deleted");
     Ok(StatusCode::NO_CONTENT)
@@ -73,6 +75,7 @@ async fn purge_disk(
     Extension(principal): Extension<Principal>,
     JsonBody(PurgeRequest { id, damaged }): JsonBody<PurgeRequest>,
 ) -> HostResult<StatusCode> {
+    refuse_used_replica(&daemon, &name).await?;
     match (id.map(parse_disk_id).transpose()?, damaged) {
         (id, false) => daemon.run_with_timeout(purge_or_forward(&daemon, &name, id, origin)).await?,
         (None, true) if Restrictions::get_current().version().is_some() => {

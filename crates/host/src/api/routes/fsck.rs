@@ -123,7 +123,9 @@ impl Check {
         let part = Some(serde_json::to_string(part).expect("a part always serializes"));
         let (request, report) =
             (FsckRequest { part, release_pins: Vec::new(), ..self.request.clone() }, self.add_report());
-        let set_report = |progress: FsckReport| *report.lock() = convert_report!(progress => engine::FsckReport {});
+        let set_report = |progress: FsckReport| {
+            *report.lock() = convert_report!(progress => engine::FsckReport { data_problem_count: 0 })
+        };
         let result = peer.check_disks(&request, set_report).await;
         let mut last = result
             .inspect_err(|error| tracing::warn!(%error, "a host has failed its part of fsck"))

@@ -11,6 +11,7 @@ use wakedisk_api::{ApiError, Disk, ResizeRequest, Snapshot, SnapshotList, Snapsh
 use wakedisk_engine::{DiskName, SnapshotInfo};
 
 use super::Routes;
+use super::backup::refuse_used_replica;
 use super::disks::describe_disk;
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
 use crate::auth::tokens::Principal;
@@ -123,6 +124,7 @@ async fn delete_snapshot(
 ) -> HostResult<StatusCode> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
     principal.check_snapshot_name(&snapshot)?;
+    refuse_used_replica(&daemon, &disk).await?;
     let result = daemon.run_with_timeout(daemon.engine.delete_snapshot(&disk, &snapshot)).await;
     let send_request =
         async |client: wakedisk_api::Client| client.delete_snapshot(disk.as_str(), snapshot.as_str()).await;

@@ -57,6 +57,7 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
         | ("POST", "/snapshots" | "/forks" | "/snapshots/{snapshot}/forks" | "/undelete")
         | ("POST", "/v1/gc" | "/v1/host/drain" | "/v1/host/repack" | "/v1/host/disk-updates")
         | ("DELETE", "/v1/host/drain" | "/v1/hosts/{host}/drain" | "/v1/hosts/{host}/cordon") => (Never, Unsupported),
+        ("POST", "/v1/backup/accept") => (Always, Unsupported),
         // These add restore points or disks, and remove only what retention allows.
         (_, path) if path.starts_with("/v1/backup") || path == "/v1/host/backup-jobs" => (Never, Unsupported),
         // These keep every key.

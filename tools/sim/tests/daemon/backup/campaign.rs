@@ -167,7 +167,7 @@ async fn run_campaign(seed: u64) -> usize {
             let hash = hash_content(&pair.read_restore_point(name, Some(point.time)).await);
             let superseded_at = history.lock().superseded_at.get(&hash).copied();
             assert!(
-                superseded_at >= Some(point.time),
+                superseded_at >= Some(point.started_at),
                 "seed={seed} disk={name} {point:?} superseded_at={superseded_at:?}"
             );
             point_count += 1;

@@ -15,7 +15,12 @@ use crate::fixture::{Cluster, Host};
 
 /// Holds the request of `host` with `method` and `prefix` that follows `skip_count` others, and its repetitions.
 /// Returns a token that is cancelled when it is sent, and one that releases it.
-fn hold_request(host: &Host, method: Method, prefix: &'static str, mut skip_count: i64) -> [CancellationToken; 2] {
+pub(super) fn hold_request(
+    host: &Host,
+    method: Method,
+    prefix: &'static str,
+    mut skip_count: i64,
+) -> [CancellationToken; 2] {
     let tokens = [CancellationToken::new(), CancellationToken::new()];
     let [sent, release] = tokens.clone();
     host.connection.set_interceptor(move |request| {
@@ -172,7 +177,7 @@ async fn verify_finds_a_wrong_or_damaged_copy_and_the_next_pass_replaces_it() {
         let replica = pair.list_replicas().await.remove(0);
         match damage {
             "pack" => corrupt_largest_pack(&pair.target_cluster, "packs/"),
-            "replica" => pair.target().client.purge_disk(&replica, None).await.unwrap(),
+            "replica" => pair.target().daemon.engine.delete_disk(&parse_name(&replica)).await.unwrap(),
             _ => {
                 let (store, key) = (&pair.target_cluster.store, format!("{}{replica}/00000000", keys::HEADS_PREFIX));
                 let mut head = Head::decode(&key, &store.get_object(&key).unwrap()).unwrap();

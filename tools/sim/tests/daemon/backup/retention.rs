@@ -1,17 +1,13 @@
 //! When restore points and the backups of deleted disks are removed.
 
-use std::time::Duration;
-
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{BackupRestoreRequest, ErrorKind, UndeleteRequest};
+use wakedisk_api::{BackupAcceptRequest, BackupRestoreRequest, ErrorKind, UndeleteRequest};
 use wakedisk_block::BLOCK_BYTES;
 use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, Method};
 
-use super::{Options, Pair, collect_garbage, get_pack_bytes, read_disk};
-
-const MINUTE: Duration = Duration::from_secs(60);
+use super::{MINUTE, Options, Pair, collect_garbage, configure_engine, get_pack_bytes, read_disk};
 
 fn build_options() -> Options {
     Options { interval: MINUTE, keep: "5m", keep_deleted: 10 * MINUTE, ..Options::default() }
@@ -140,4 +136,57 @@ async fn a_restored_disk_keeps_its_snapshots_after_its_backup_has_expired() {
         assert!(read_disk(pair.target(), snapshot).await == *expected, "snapshot={snapshot}");
     }
     assert!(get_pack_bytes(&pair.target_cluster) < 700 * BLOCK_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_retention_applies_only_once_it_is_accepted() {
+    let mut pair = Pair::start(Options { keep: "365d", ..Options::default() }).await;
+    let first = pair.create_disk("disk", 10).await;
+    pair.run_backup().await;
+    pair.target_cluster.backup.as_mut().unwrap().retention.rules = vec!["1s".parse().unwrap()];
+    pair.targets[0].process.crash();
+    pair.targets.push(pair.target_cluster.start_host(configure_engine).await);
+    sleep(MINUTE).await;
+    let second = pair.update_disk("disk", [0]).await;
+    pair.run_backup().await;
+    sleep(MINUTE).await;
+    let warnings = pair.try_run_backup().await.warnings;
+    pair.assert_points("disk", &[&first, &second]).await;
+    assert!(warnings[0].contains("backup-keep=365d"), "{warnings:?}");
+
+    pair.accept_changes(BackupAcceptRequest { retention: true, ..Default::default() }).await;
+    assert_eq!(pair.try_run_backup().await.warnings, [""; 0]);
+    pair.assert_points("disk", &[&second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn points_expire_while_a_transfer_keeps_failing() {
+    let pair = Pair::start(build_options()).await;
+    pair.create_disk("disk", 10).await;
+    pair.run_backup().await;
+    let second = pair.update_disk("disk", [0]).await;
+    pair.run_backup().await;
+    pair.source_cluster.hide_routes("host-0", &["/ranges"]);
+    pair.update_disk("disk", [1]).await;
+    sleep(10 * MINUTE).await;
+    pair.assert_points("disk", &[&second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn continues_in_a_new_replica_at_the_limit_of_snapshots() {
+    let pair = Pair::start(Options { max_replica_snapshot_count: 4, ..Options::default() }).await;
+    let (source, mut contents) = (&pair.source().client, vec![pair.create_disk("disk", 10).await]);
+    pair.run_backup().await;
+    for block in 0..4 {
+        pair.update_disk("disk", [block]).await;
+        source.create_snapshot("disk", "hourly").await.unwrap();
+        contents.push(pair.update_disk("disk", [block]).await);
+        pair.run_backup().await;
+        source.delete_snapshot("disk", "hourly").await.unwrap();
+    }
+    for replica in pair.list_replicas().await {
+        assert!(pair.target().client.list_snapshots(&replica).await.unwrap().snapshots.len() <= 4);
+    }
+    pair.assert_points("disk", &Vec::from_iter(&contents)).await;
+    assert_eq!(pair.verify_backup().await.problems, [""; 0]);
 }

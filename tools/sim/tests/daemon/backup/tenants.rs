@@ -1,12 +1,12 @@
 //! Backups of the disks of tenants.
 
 use tokio::time::sleep;
-use wakedisk_api::{BackupRestoreRequest, CreateRequest, ErrorKind, ForkRequest, TenantState};
+use wakedisk_api::{BackupAcceptRequest, BackupRestoreRequest, CreateRequest, ErrorKind, ForkRequest, TenantState};
 use wakedisk_block::BLOCK_BYTES;
 use wakedisk_host::TokenTable;
 use wakedisk_test_support::MemoryStore;
 
-use super::{HOUR, Options, Pair};
+use super::{HOUR, Options, Pair, read_disk};
 
 const BLOCK_COUNT: u64 = 64;
 
@@ -133,4 +133,111 @@ async fn quota_of_the_target_counts_restored_disks_and_no_replica() {
     target.restore_backup("acme", &BackupRestoreRequest::default()).await.unwrap();
     let request = BackupRestoreRequest { new_name: Some("second".to_owned()), ..Default::default() };
     assert_eq!(target.restore_backup("acme", &request).await.unwrap_err().kind, ErrorKind::QuotaExceeded);
+}
+
+async fn destroy_source_tenant(pair: &Pair, name: &str) {
+    let id = pair.source().client.disable_tenant(name).await.unwrap().id;
+    for is_destroyed in [false, true] {
+        pair.try_run_backup().await;
+        sleep(HOUR + HOUR / 10).await;
+        if !is_destroyed {
+            pair.source().client.destroy_tenant(name, &id).await.unwrap();
+        }
+    }
+    pair.try_run_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_with_a_restored_disk_does_not_follow_the_source() {
+    let pair = start_pair().await;
+    let (content, target) = (pair.create_tenant_disk("acme", false).await, &pair.target().client);
+    pair.create_tenant_disk("other", false).await;
+    pair.run_backup().await;
+    for name in ["acme", "other"] {
+        target.restore_backup(name, &BackupRestoreRequest::default()).await.unwrap();
+    }
+    destroy_source_tenant(&pair, "acme").await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Enabled);
+    assert!(read_disk(pair.target(), "acme").await == content);
+
+    // A disk that can be undeleted counts too, and another tenant's does not.
+    target.delete_disk("acme").await.unwrap();
+    let warnings = pair.try_run_backup().await.warnings;
+    assert!(warnings[0].contains("disk acme of the target"), "{warnings:?}");
+    target.purge_disk("acme", None).await.unwrap();
+    pair.try_run_backup().await;
+    sleep(2 * HOUR).await;
+    pair.try_run_backup().await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Destroyed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_of_the_clock_destroys_no_tenant_early() {
+    let pair = start_pair().await;
+    pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    let id = pair.source().client.disable_tenant("acme").await.unwrap().id;
+    sleep(HOUR).await;
+    pair.source().client.destroy_tenant("acme", &id).await.unwrap();
+    pair.try_run_backup().await;
+    pair.target_cluster.clock_offset.store(7200, std::sync::atomic::Ordering::Relaxed);
+    pair.try_run_backup().await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Disabled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_whose_keys_the_target_lacks_is_behind() {
+    for is_destroyed in [false, true] {
+        let pair = start_pair().await;
+        pair.create_tenant_disk("acme", false).await;
+        pair.run_backup().await;
+        pair.run_backup().await;
+        let (target, key_store) = (&pair.target().client, pair.target_cluster.key_store.as_ref().unwrap());
+        if is_destroyed {
+            let id = target.disable_tenant("acme").await.unwrap().id;
+            sleep(HOUR).await;
+            target.destroy_tenant("acme", &id).await.unwrap();
+        } else {
+            key_store.set_object("tenants/acme", None);
+        }
+        let report = pair.try_run_backup().await;
+        assert!(report.current_count == 0 && report.behind[0].reason.contains("tenant acme"), "{report:?}");
+        assert_ne!(pair.verify_backup().await.problem_count, 0, "is_destroyed={is_destroyed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follows_the_tenant_of_a_rebuilt_source_once_that_is_accepted() {
+    let mut pair = start_pair().await;
+    pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    pair.replace_source(MemoryStore::new(), None).await;
+    pair.create_tenant_disk("acme", false).await;
+    pair.accept_changes(BackupAcceptRequest { source: true, ..Default::default() }).await;
+    let report = pair.try_run_backup().await;
+    assert!(report.changed_bytes == 0 && format!("{report:?}").contains("accept tenant acme"), "{report:?}");
+
+    pair.accept_changes(BackupAcceptRequest {
+        tenant: Some("acme".to_owned()),
+        all_deletions: true,
+        ..Default::default()
+    })
+    .await;
+    assert_eq!(pair.run_backup().await, BLOCK_COUNT);
+    destroy_source_tenant(&pair, "acme").await;
+    assert_eq!(pair.get_target_state("acme").await, TenantState::Destroyed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changed_disks_of_a_disabled_tenant_are_counted_apart_and_copied_later() {
+    let pair = start_pair().await;
+    let first = pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    let second = pair.update_disk("acme", [0]).await;
+    pair.source().client.disable_tenant("acme").await.unwrap();
+    let report = pair.try_run_backup().await;
+    assert_eq!((report.current_count, report.behind_count, report.disabled_count), (0, 0, 1), "{report:?}");
+    pair.source().client.enable_tenant("acme").await.unwrap();
+    pair.run_backup().await;
+    pair.assert_points("acme", &[&first, &second]).await;
 }
