@@ -49,7 +49,7 @@ pub struct GcReport {
     pub error_count: u64,
     /// The first of those errors.
     pub errors: Vec<String>,
-    /// Recovered logs that keep their records in log stores until `--log-retention` has passed.
+    /// Recovered logs that keep their records in log stores or on log servers until `--log-retention` has passed.
     #[serde(default)]
     pub retained_log_count: u64,
 }

@@ -152,7 +152,7 @@ impl Engine {
             main_slots: slots.clone(),
             connected: Mutex::default(),
         });
-        let log_servers = LogServers::new(log_server_connector);
+        let log_servers = LogServers::new(log_server_connector, config.log_servers.clone());
         let own_log_stores = log_stores.connect_all(&config.log_stores)?;
         let key_store = OptionFuture::from(
             key_store.map(|access| Box::pin(BoundStores::open(access, store.clone(), environment.clone(), &config))),

@@ -14,7 +14,7 @@ pub use client::{LogServerClient, LogServerConnector, ResponseHandler};
 pub use error::{LogServerError, LogServerResult};
 pub use message::{
     BatchRange, BatchSummary, FencedStream, Incarnation, OpenedStream, Request, Response, ServerIdentity, ServerStatus,
-    StreamId, StreamSummary, Token,
+    StreamId, StreamSummary, Token, count_stream_copies, derive_copied_incarnation,
 };
 
 /// The limit on the index and the data of one batch together.

@@ -20,6 +20,16 @@ const TYPICAL_BATCH_SIZE: usize = 16 << 10;
 /// only in memory, so a continuous stream has every batch that it acknowledged, and every fence.
 pub type Incarnation = u128;
 
+/// A server that starts on a copy of its file adds 1 to each incarnation, since the copy may lack batches.
+pub fn derive_copied_incarnation(incarnation: Incarnation) -> Incarnation {
+    incarnation.wrapping_add(1)
+}
+
+/// Returns how many copies of a server's file lead from the stream with `original` to that with `actual`, if any do.
+pub fn count_stream_copies(original: Incarnation, actual: Incarnation) -> Option<u16> {
+    actual.wrapping_sub(original).try_into().ok()
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId {
     /// Separates the clusters that share a server, including a bucket and its copy.

@@ -4,10 +4,11 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use az::StrictAs;
-use rustix::fs::{AtFlags, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, FsWord, OFlags, StatxFlags};
 
 use crate::semaphore::Semaphore;
 use crate::storage::AlignedBuffer;
@@ -17,11 +18,15 @@ const FILE_NAME: &str = "segments";
 const SEGMENT_SIZE: u64 = DEFAULT_SEGMENT_SIZE as u64;
 /// Bounds the reads that an append can queue behind at the device.
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC`.
+const MEMORY_FILESYSTEM_TYPES: [FsWord; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Every block is written once before use. An overwrite then changes no metadata that `fdatasync` must commit.
 pub struct FileStorage {
     file: File,
     size: u64,
+    /// In nanoseconds, if the filesystem records it. Unlike an inode's number, it is never reused or renumbered.
+    birth_time: Option<u128>,
     reads: Semaphore,
     _directory_lock: File,
 }
@@ -80,13 +85,30 @@ impl FileStorage {
         for created in directory.ancestors().take(new_directory_count) {
             File::open(created.join(".."))?.sync_all()?;
         }
-        Ok(Self { file, size, reads: Semaphore::new(MAX_CONCURRENT_READ_COUNT), _directory_lock: directory_lock })
+        let birth_time = file.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let (birth_time, reads) = (birth_time.map(|time| time.as_nanos()), Semaphore::new(MAX_CONCURRENT_READ_COUNT));
+        Ok(Self { file, size, birth_time, reads, _directory_lock: directory_lock })
+    }
+
+    /// Fails if `directory` is, or would be created, on a filesystem whose syncs succeed without storing anything.
+    pub fn check_durability(directory: &Path) -> anyhow::Result<()> {
+        let existing = directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
+        let filesystem_type = rustix::fs::statfs(existing)?.f_type;
+        ensure!(
+            !MEMORY_FILESYSTEM_TYPES.contains(&filesystem_type),
+            "its filesystem is kept in memory, so a power loss would lose acknowledged flushes"
+        );
+        Ok(())
     }
 }
 
 impl Storage for FileStorage {
     fn get_size(&self) -> u64 {
         self.size
+    }
+
+    fn get_identity(&self) -> Option<u128> {
+        self.birth_time
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -24,6 +24,7 @@ type FailurePredicate = Box<dyn FnMut(StorageOperation) -> bool + Send>;
 #[derive(Clone)]
 pub struct MemoryStorage {
     size: u64,
+    identity: u128,
     disk: Arc<Mutex<Disk>>,
 }
 
@@ -50,7 +51,13 @@ impl Disk {
 
 impl MemoryStorage {
     pub fn new(size: u64) -> Self {
-        Self { size, disk: Arc::default() }
+        Self { size, identity: 0, disk: Arc::default() }
+    }
+
+    /// Returns the same disk as a copy of a file, rather than a snapshot of its device.
+    #[must_use]
+    pub fn with_other_identity(self) -> Self {
+        Self { identity: self.identity + 1, ..self }
     }
 
     /// Returns an independent disk with what a power loss would leave now: the synced blocks, and those unsynced
@@ -67,7 +74,7 @@ impl MemoryStorage {
             }
             synced_blocks.insert(offset, block.into());
         }
-        Self { size: self.size, disk: Arc::new(Mutex::new(Disk { synced_blocks, ..Disk::default() })) }
+        Self { disk: Arc::new(Mutex::new(Disk { synced_blocks, ..Disk::default() })), ..*self }
     }
 
     /// Fails each later operation for which `should_fail` is true.
@@ -105,6 +112,10 @@ impl MemoryStorage {
 impl Storage for MemoryStorage {
     fn get_size(&self) -> u64 {
         self.size
+    }
+
+    fn get_identity(&self) -> Option<u128> {
+        Some(self.identity)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

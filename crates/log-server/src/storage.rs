@@ -10,6 +10,11 @@ pub const BLOCK_SIZE: usize = 4096;
 pub trait Storage: Send + Sync + 'static {
     fn get_size(&self) -> u64;
 
+    /// Returns a value that survives restarts and power losses, and differs for a copy. `None` if it is unknown.
+    fn get_identity(&self) -> Option<u128> {
+        None
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Until a later `sync_writes` succeeds, a power loss may keep any subset of the sectors.

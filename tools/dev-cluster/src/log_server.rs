@@ -61,6 +61,8 @@ impl ServerCommand {
         let mut command = Command::new(&self.binary);
         command.arg("log-server").arg("--data-dir").arg(self.get_data_directory());
         command.args(&self.args).env(TOKEN_VARIABLE, &self.token);
+        // The directory of a development cluster may be on a tmpfs.
+        command.env("WAKEDISK_ALLOW_VOLATILE_DATA_DIR", "true");
         Ok(Arc::new(Process::spawn(&self.name, command, &self.directory.join("server.log"))?))
     }
 }

@@ -309,6 +309,15 @@ fn maps_each_rule_of_log_servers_to_an_engine_test() {
         DeleteOnlyDroppedGroups: "rules::server_takeover::clean_up::sweep_of_an_active_log_deletes_only_its_dropped_groups",
         DeleteOnlyInOwnBucket:
             "rules::server_takeover::clean_up::copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention",
+        MatchAnswersByIncarnation: "rules::server_takeover::proofs::finds_members_whose_addresses_were_exchanged",
+        RefuseTwoCopiedMembers:
+            "rules::server_takeover::proofs::servers_on_copies_of_their_files_show_no_absence_together",
+        ObserveHeartbeatAfterBinding:
+            "rules::server_takeover::clean_up::request_that_no_heartbeat_follows_makes_no_witness",
+        HeartbeatAfterRecovery:
+            "rules::server_takeover::clean_up::host_that_continues_on_an_outdated_copy_frees_no_stream_of_the_original",
+        RetainOpenStreams:
+            "rules::server_takeover::clean_up::copy_that_abandons_a_running_log_deletes_no_stream_that_its_host_uses",
     }
 }
 

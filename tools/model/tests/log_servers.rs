@@ -14,6 +14,7 @@ const SERVER_FAULTS: LogServerModel = LogServerModel {
     max_fault_count: 2,
     max_rolled_back_server_count: 1,
     has_misrouting: true,
+    has_moved_servers: false,
     has_main_commits: false,
     has_checkpoints: false,
     has_leases: false,
@@ -22,6 +23,7 @@ const SERVER_FAULTS: LogServerModel = LogServerModel {
     removed_rule: None,
 };
 const NO_FAULTS: LogServerModel = LogServerModel { max_fault_count: 0, ..SERVER_FAULTS };
+const MOVED_SERVERS: LogServerModel = LogServerModel { has_moved_servers: true, max_fault_count: 3, ..SERVER_FAULTS };
 const RACING_RECOVERERS: LogServerModel =
     LogServerModel { recoverer_count: 2, max_fault_count: 1, has_sweeps: true, ..SERVER_FAULTS };
 const TRUNCATION: LogServerModel =
@@ -38,6 +40,11 @@ const TWO_ROLLBACKS: LogServerModel =
 #[test]
 fn verifies_restarts_erasures_rollbacks_and_power_loss() {
     assert_properties(LogServerModel { max_fault_count: 3, ..SERVER_FAULTS });
+}
+
+#[test]
+fn verifies_exchanged_addresses_and_copied_files() {
+    assert_properties(MOVED_SERVERS);
 }
 
 #[test]
@@ -93,6 +100,8 @@ define_rule_tests! {
     requires_fence_before_read: FenceBeforeRead, NO_FAULTS, DURABILITY;
     requires_trust_only_published_incarnations: TrustOnlyPublishedIncarnations, SERVER_FAULTS, DURABILITY;
     requires_require_both_restarted_members: RequireBothRestartedMembers, SERVER_FAULTS, DURABILITY;
+    requires_match_answers_by_incarnation: MatchAnswersByIncarnation, MOVED_SERVERS, INTACT_MEMBER_COUNTS;
+    requires_refuse_two_copied_members: RefuseTwoCopiedMembers, MOVED_SERVERS, DURABILITY;
     requires_refuse_damaged_streams: RefuseDamagedStreams, SERVER_FAULTS, DURABILITY;
     requires_use_every_record_read: UseEveryRecordRead, SERVER_FAULTS, DURABILITY;
     requires_check_stream_floor: CheckStreamFloor, BUCKET_COPY, DURABILITY;
@@ -101,4 +110,7 @@ define_rule_tests! {
     requires_truncate_only_published_floors: TruncateOnlyPublishedFloors, TRUNCATION, INTACT_MEMBER_COUNTS;
     requires_delete_only_dropped_groups: DeleteOnlyDroppedGroups, BUCKET_COPY, INTACT_MEMBER_COUNTS;
     requires_delete_only_in_own_bucket: DeleteOnlyInOwnBucket, BUCKET_COPY, INTACT_MEMBER_COUNTS;
+    requires_observe_heartbeat_after_binding: ObserveHeartbeatAfterBinding, BUCKET_COPY, INTACT_MEMBER_COUNTS;
+    requires_heartbeat_after_recovery: HeartbeatAfterRecovery, BUCKET_COPY, INTACT_MEMBER_COUNTS;
+    requires_retain_open_streams: RetainOpenStreams, BUCKET_COPY, INTACT_MEMBER_COUNTS;
 }

@@ -15,13 +15,15 @@ pub(crate) fn create_stream_id(bucket_id: BucketId, log_id: LogId, group_number:
 
 /// The log servers that this host has used: its own, and those of the logs that it has recovered or checked.
 pub(crate) struct LogServers {
+    /// Those in this host's settings.
+    pub own_urls: Vec<String>,
     connector: Option<LogServerConnector>,
     clients: Mutex<BTreeMap<String, Arc<dyn LogServerClient>>>,
 }
 
 impl LogServers {
-    pub fn new(connector: Option<LogServerConnector>) -> Arc<Self> {
-        Arc::new(Self { connector, clients: Mutex::default() })
+    pub fn new(connector: Option<LogServerConnector>, own_urls: Vec<String>) -> Arc<Self> {
+        Arc::new(Self { own_urls, connector, clients: Mutex::default() })
     }
 
     /// Returns the one client of `url`, without a request. It sends this host's token, so `url` must come from the

@@ -87,10 +87,9 @@ impl Engine {
     pub fn list_log_servers(&self) -> Vec<LogServerInfo> {
         let member_indices = self.logs.get_newest().map(|log| log.list_working_members()).unwrap_or_default();
         let servers = self.server_pool.servers.iter().enumerate();
-        Vec::from_iter(servers.map(|(index, server)| match member_indices.contains(&index) {
-            true => LogServerInfo { is_member: true, error: None, ..server.get_info() },
-            false => server.get_info(),
-        }))
+        servers
+            .map(|(index, server)| LogServerInfo { is_member: member_indices.contains(&index), ..server.get_info() })
+            .collect()
     }
 
     pub(super) fn get_log_server_metrics(&self) -> Vec<Metric> {

@@ -1,14 +1,15 @@
-//! Checks the streams of a log's server groups, without fencing them.
+//! Checks the streams of a log's server groups. It fences them only once the log's takeover has begun.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use wakedisk_format::{LogDescriptor, LogId, ServerGroup, ServerMember};
+use wakedisk_format::{LogDescriptor, LogId, LogState, SERVER_WRITE_QUORUM, ServerGroup, ServerMember};
 use wakedisk_log_protocol::{BatchRange, LogServerClient, LogServerError, LogServerResult, Request, StreamId};
 
 use crate::bucket::{LogServers, create_stream_id};
 use crate::error::EngineError;
+use crate::takeover::{GroupView, fence_group_once};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// A range of length 0 makes a server read and verify its whole batch.
@@ -30,8 +31,8 @@ impl StreamProblem {
     }
 }
 
-/// Returns each member that would not count in a takeover by itself. With `is_data_verified`, also returns each group in
-/// which fewer than two members can read an acknowledged batch.
+/// Returns each member that would not count in a takeover by itself, each group for which a takeover waits, and each in which
+/// fewer than two members can read an acknowledged batch. Unless `is_data_verified`, only the first batch is read.
 pub(super) async fn check_groups(
     servers: &LogServers,
     log_id: LogId,
@@ -39,44 +40,58 @@ pub(super) async fn check_groups(
     is_data_verified: bool,
 ) -> Vec<StreamProblem> {
     let Some(bucket_id) = descriptor.bucket_id else { return Vec::new() };
-    let groups = descriptor.server_groups.iter();
-    let checks = groups
-        .map(|group| check_group(servers, create_stream_id(bucket_id, log_id, group.number), group, is_data_verified));
-    join_all(checks).await.into_iter().flatten().collect()
+    // A `Recovered` log that is still needed has damage.
+    let is_data_verified = is_data_verified || matches!(descriptor.state, LogState::Recovered(_));
+    let check_group = async |group: &ServerGroup| {
+        let stream = create_stream_id(bucket_id, log_id, group.number);
+        let view = match descriptor.state {
+            LogState::Active => None,
+            _ => Some(fence_group_once(servers, stream, group).await),
+        };
+        check_members(servers, stream, group, view.as_ref(), is_data_verified).await
+    };
+    join_all(descriptor.server_groups.iter().map(check_group)).await.into_iter().flatten().collect()
 }
 
-async fn check_group(
+/// `view` is what a takeover finds, or `None` while the log is `Active`.
+async fn check_members(
     servers: &LogServers,
     stream: StreamId,
     group: &ServerGroup,
+    view: Option<&GroupView>,
     is_data_verified: bool,
 ) -> Vec<StreamProblem> {
     let (group_number, log_id) = (group.number, LogId::from(stream.log_id));
-    let numbers = Vec::from_iter((group.floor..group.end).filter(|_| is_data_verified));
-    let check_member = async |member: &ServerMember| {
-        let client = servers.connect(&member.url).map_err(|error| LogServerError::Unavailable(error.to_string()))?;
-        check_continuity(&*client, stream, member).await?;
-        find_readable_batches(&*client, stream, &numbers).await
-    };
-    let (mut problems, mut readable_batches) = (Vec::new(), Vec::new());
-    for (member, result) in group.members.iter().zip(join_all(group.members.iter().map(check_member)).await) {
-        match result {
-            Ok(is_readable) => readable_batches.push(is_readable),
-            Err(error) => {
-                let error = EngineError::Store(format!(
-                    "{} in server group {group_number} of log {log_id}: {error}",
-                    member.url
-                ));
-                problems.push(StreamProblem { group_number, batch_number: None, error });
+    let mut numbers = view.map_or_else(|| (group.floor..group.end).collect(), GroupView::list_needed_batches);
+    numbers.truncate(if is_data_verified { usize::MAX } else { 1 });
+    let check_member = async |(index, member): (usize, &ServerMember)| {
+        let url = view.map_or(&*member.url, |view| view.get_url(index));
+        let check = async {
+            let client = servers.connect(url).map_err(|error| error.to_string())?;
+            match view {
+                Some(view) => view.describe_defect(index).map_or(Ok(()), Err)?,
+                None => check_continuity(&*client, stream, member).await.map_err(|error| error.to_string())?,
             }
-        }
-    }
-    // The host skips a slow member, so each batch may be missing from one.
-    let allowed_count = group.members.len() - wakedisk_format::SERVER_WRITE_QUORUM;
-    let is_short = |(index, _): &(usize, u64)| {
-        readable_batches.iter().filter(|is_readable| !is_readable[*index]).count() > allowed_count
+            find_readable_batches(&*client, stream, &numbers).await.map_err(|error| error.to_string())
+        };
+        check.await.map_err(|cause| format!("{url} in server group {group_number} of log {log_id}: {cause}"))
     };
-    if let Some((_, number)) = numbers.into_iter().enumerate().rfind(is_short) {
+    let results = join_all(group.members.iter().enumerate().map(check_member)).await;
+    let mut messages = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err().cloned()));
+    if let Some(view) = view.filter(|view| !view.is_complete()) {
+        let gap = view.describe_gap();
+        messages
+            .push(format!("the takeover waits for the servers in server group {group_number} of log {log_id}: {gap}"));
+    }
+    let create_problem =
+        |message| StreamProblem { group_number, batch_number: None, error: EngineError::Store(message) };
+    let mut problems = Vec::from_iter(messages.into_iter().map(create_problem));
+    let is_short = |(index, number): &(usize, u64)| {
+        // The host skips a slow member, so each batch may be missing from one. A batch from `end` on may have had no quorum.
+        let allowed_count = group.members.len() - if *number < group.end { SERVER_WRITE_QUORUM } else { 1 };
+        results.iter().flatten().filter(|is_readable| !is_readable[*index]).count() > allowed_count
+    };
+    if let Some((_, number)) = numbers.iter().copied().enumerate().rfind(is_short) {
         let message = format!(
             "batch {number} of server group {group_number} of log {log_id} is intact on fewer than two servers"
         );
@@ -95,10 +110,7 @@ async fn check_continuity(
     stream: StreamId,
     member: &ServerMember,
 ) -> LogServerResult<()> {
-    match limit_time(client.run_request(Request::Check { stream, incarnation: member.incarnation.into() })).await {
-        Ok(_) | Err(LogServerError::Fenced) => Ok(()),
-        Err(error) => Err(error),
-    }
+    limit_time(client.run_request(Request::Check { stream, incarnation: member.incarnation.into() })).await.map(drop)
 }
 
 /// Returns for each of `numbers` whether the server has an intact copy of that batch.

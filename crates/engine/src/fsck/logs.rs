@@ -142,13 +142,20 @@ impl LogChecker<'_> {
 
     /// [`Self::check_slots`] reports a descriptor that cannot be read.
     async fn check_servers(&self) -> Vec<EngineError> {
-        let Ok(Some(descriptor)) = self.read_descriptor_if_needed().await else { return Vec::new() };
-        let problems = check_groups(&self.fsck.log_servers, self.log_id, &descriptor, self.is_data_verified).await;
-        if problems.is_empty() {
-            return Vec::new();
+        let Ok(Some(mut descriptor)) = self.read_descriptor_if_needed().await else { return Vec::new() };
+        loop {
+            let problems = check_groups(&self.fsck.log_servers, self.log_id, &descriptor, self.is_data_verified).await;
+            if problems.is_empty() {
+                return Vec::new();
+            }
+            let Ok(Some(current)) = self.read_descriptor_if_needed().await else { return Vec::new() };
+            // A takeover that has begun meanwhile has fenced the streams.
+            if descriptor.state != LogState::Active || current.state == LogState::Active {
+                let problems = problems.into_iter().filter(|problem| problem.is_current(&current));
+                return problems.map(|problem| problem.error).collect();
+            }
+            descriptor = current;
         }
-        let Ok(Some(descriptor)) = self.read_descriptor_if_needed().await else { return Vec::new() };
-        problems.into_iter().filter(|problem| problem.is_current(&descriptor)).map(|problem| problem.error).collect()
     }
 
     /// [`Self::check_slots`] reports a descriptor that cannot be read.

@@ -130,6 +130,13 @@ impl Log {
         self.ownership.heartbeat_history.send_modify(|history| history.record_swap(first_sent_at, now));
     }
 
+    /// Waits for the success of a heartbeat that is sent after this call. Returns false if the log is sealed.
+    pub async fn wait_for_new_heartbeat(&self) -> bool {
+        let (started_at, mut history) =
+            (self.environment.get_boot_time(), self.ownership.heartbeat_history.subscribe());
+        self.sealed.run_until_cancelled(history.wait_for(|history| history.sent_at > started_at)).await.is_some()
+    }
+
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
     pub fn get_healthy_since(&self) -> Option<Duration> {
         let heartbeats = self.ownership.heartbeats.lock();

@@ -21,7 +21,8 @@ use super::passes::PassSchedule;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
-use super::seal::{LaneListings, check_ends};
+use super::salvage::skip_damage;
+use super::seal::{LaneListings, SealedLane, check_ends};
 use super::selection::DiskSelection;
 use super::servers::{FencedGroups, Wait};
 use super::source::LogSources;
@@ -262,7 +263,8 @@ impl<'a> LogRecovery<'a> {
     async fn watch_seals(&self, seals: Vec<u64>, lease_end: Duration, verified: CancellationToken) {
         let (recoverer, log_id) = (self.recoverer, self.takeover.log_id);
         wait_for_boot_time(recoverer, lease_end).await;
-        if recoverer.logs.contains(log_id) || recoverer.has_seals(log_id, &seals).await {
+        let is_salvage = self.takeover.salvaged_disk.is_some();
+        if is_salvage || recoverer.logs.contains(log_id) || recoverer.has_seals(log_id, &seals).await {
             tracing::debug!(log = %log_id, "the lease has ended");
             verified.cancel();
             std::future::pending().await
@@ -281,10 +283,11 @@ impl<'a> LogRecovery<'a> {
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
         let seal_copy_count = recoverer.choose_seal_copy_count(descriptor);
-        let lanes =
-            self.early_reads.listings.iter().map(async |listing| {
-                recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await
-            });
+        let is_salvage = takeover.salvaged_disk.is_some();
+        let lanes = self.early_reads.listings.iter().map(async |listing| {
+            let lane = recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await;
+            skip_damage(is_salvage, lane).map(|lane| lane.unwrap_or(SealedLane { slot: 0, last_commit_at: None }))
+        });
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();
@@ -294,7 +297,7 @@ impl<'a> LogRecovery<'a> {
             let servers = FencedGroups::fence(recoverer, takeover, descriptor, wait).await;
             // The error of an unreadable table is returned below.
             let table = self.early_reads.table.clone().await.unwrap_or_default();
-            servers.index_batches(recoverer, &index, &table).await.map(|()| servers)
+            servers.index_batches(recoverer, &index, &table, is_salvage).await.map(|()| servers)
         };
         let table = self.early_reads.table.clone().inspect_ok(|table| {
             let index = index.lock();
@@ -320,9 +323,9 @@ impl<'a> LogRecovery<'a> {
         let last_commit_at = fenced_at.map(|time| commit_times.fold(time, Duration::max));
         let lease_end =
             last_commit_at.map_or(self.lease_end, |time| shorten_lease_wait(descriptor, self.lease_end, time));
-        check_ends(log_id, &lanes, &index.lock().main_ends)?;
+        skip_damage(is_salvage, check_ends(log_id, &lanes, &index.lock().main_ends))?;
         let (seals, seals_verified) = (lanes.iter().map(|lane| lane.slot).collect(), CancellationToken::new());
-        let table = Arc::unwrap_or_clone(table?);
+        let table = Arc::unwrap_or_clone(skip_damage(is_salvage, table)?.unwrap_or_default());
         Ok(Some((quorum, servers, SealedLog { seals, seals_verified, lease_end, index, table, early_heads, peers })))
     }
 }

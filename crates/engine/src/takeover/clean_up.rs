@@ -81,11 +81,7 @@ impl Recoverer {
 
     /// Deletes the log's records from its log servers and log stores, at once or after their retention.
     async fn release_groups(self: &Arc<Self>, log_id: LogId, descriptor: &LogDescriptor) {
-        let is_own_bucket = descriptor.bucket_id == Some(self.config.bucket_id) || self.is_verified_sender(log_id);
-        if is_own_bucket {
-            self.delete_listed_streams(log_id, descriptor).await;
-        }
-        let has_retained_streams = !is_own_bucket && !descriptor.server_groups.is_empty();
+        let has_retained_streams = !self.release_streams(log_id, descriptor).await;
         // A sweep finds the slots of lane groups that the log had dropped.
         if !descriptor.lane_groups.is_empty() || has_retained_streams || is_replacement_descriptor(descriptor) {
             self.begin_retention(log_id).await;
@@ -155,7 +151,9 @@ impl Recoverer {
         // A bucket that was restored key by key can have the markers of a log that it still needs.
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         if self.find_needed_parts(log_id, &descriptor).await != NeededParts::All {
-            self.delete_listed_streams(log_id, &descriptor).await;
+            if !self.delete_retained_streams(log_id, &descriptor).await {
+                return Ok(());
+            }
             self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
         }
         self.slots.delete_retention_markers(log_id).await;

@@ -36,6 +36,7 @@ mod stalled_reads;
 mod sweep;
 mod uploads;
 mod watcher;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -43,13 +44,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{AttachmentId, LogId};
+use wakedisk_format::{AttachmentId, BucketId, LogId};
 use wakedisk_store::Environment;
 
 pub(crate) use self::holder::SleepRequest;
 pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
+pub(crate) use self::servers::{GroupView, fence_group_once};
 pub(crate) use self::watcher::run_watcher;
 use crate::bucket::{
     DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores, SlotStore, StoredDescriptor,
@@ -105,6 +107,9 @@ pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<(LogId, Goal), Arc<Takeover>>>,
     running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
     known_hosts: watcher::KnownHosts,
+    witnessed_logs: witness::WitnessedLogs,
+    /// Those of other endpoints under which a log server has missed a deletion. Sweeps list them too.
+    swept_bucket_ids: Mutex<BTreeSet<BucketId>>,
     /// The logs of earlier processes of this machine that are known to have exited.
     exited_writers: Mutex<BTreeSet<LogId>>,
     pub pending_evictions: evictions::PendingEvictions,
@@ -123,6 +128,8 @@ impl Default for Recoveries {
             running: Mutex::default(),
             running_clean_ups: Mutex::default(),
             known_hosts: Default::default(),
+            witnessed_logs: Default::default(),
+            swept_bucket_ids: Mutex::default(),
             exited_writers: Mutex::default(),
             pending_evictions: Default::default(),
             index_bytes: Arc::default(),

@@ -40,6 +40,10 @@ impl DiskOutline {
         self.spans.keys().map(|(epoch, ..)| *epoch)
     }
 
+    pub fn get_max_generation(&self) -> u64 {
+        self.spans.values().map(|span| span.generations.end - 1).max().unwrap_or(0)
+    }
+
     /// Returns the lowest id above `previous` that a slot may have.
     pub fn find_next_record(&self, previous: Option<RecordId>) -> Option<RecordId> {
         let find_in_span = |((epoch, ..), span): (&(DiskEpoch, SlotId, SourceId), &SlotSpan)| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use wakedisk_format::{AttachmentId, DiskName, LogId};
+use wakedisk_format::{AttachmentId, DiskName, LogDescriptor, LogId};
 use wakedisk_store::Class;
 
 use crate::bucket::{ContentVersion, DescriptorStore};
@@ -129,12 +129,16 @@ impl Peer {
 }
 
 impl PeerBinding {
-    /// Checks that `logs` has the receiver's log, and `descriptors` the sender's.
-    pub(crate) async fn verify(self, logs: &OwnLogs, descriptors: &DescriptorStore) -> Result<(), BindingError> {
+    /// Checks that `logs` has the receiver's log, and `descriptors` the sender's, which it returns.
+    pub(crate) async fn verify(
+        self,
+        logs: &OwnLogs,
+        descriptors: &DescriptorStore,
+    ) -> Result<LogDescriptor, BindingError> {
         if !logs.contains(self.receiver_log_id) {
             return Err(BindingError::WrongReceiver(self.receiver_log_id));
         }
         let descriptor = descriptors.read_descriptor(Class::Recovery, self.sender_log_id).await;
-        descriptor.map(drop).map_err(BindingError::UnknownSender)
+        descriptor.map(|stored| stored.descriptor).map_err(BindingError::UnknownSender)
     }
 }

@@ -289,11 +289,12 @@ impl<'a> Repacker<'a> {
                 Ok(merged) => break merged,
                 Err((index, error)) => {
                     let EncodedRecord { record, bytes, .. } = &mut records[index];
-                    let intact_bytes = self.read_intact_copy(requester, record).await?;
-                    if intact_bytes == *bytes {
-                        return Err(record.location.describe_record_error(self.sources.log_id, record.id, error));
-                    }
-                    *bytes = intact_bytes;
+                    let result = self.read_intact_copy(requester, record).await.and_then(|intact_bytes| {
+                        let describe_error =
+                            || record.location.describe_record_error(self.sources.log_id, record.id, error);
+                        (intact_bytes != *bytes).then_some(intact_bytes).ok_or_else(describe_error)
+                    });
+                    *bytes = result.inspect_err(|_| _ = self.sources.unreadable_records.lock().insert(record.id))?;
                 }
             }
         };

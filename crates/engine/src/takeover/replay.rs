@@ -314,7 +314,12 @@ impl Replay<'_> {
         while is_held_by(&stored.head, self.log_id) {
             let mut head = self.table.advance_head(&stored.head);
             let store_run = async {
-                let run = self.write_run(requester, disk, &head, repacked).await?;
+                let run = match self.write_run(requester, disk, &head, repacked, u64::MAX).await {
+                    Err(EngineError::Damaged(_)) if self.takeover.salvaged_disk.is_some() => {
+                        self.write_longest_run(requester, disk, &head).await?
+                    }
+                    result => result?,
+                };
                 self.uploads.wait_for_disk(head.id).await.map(|()| run)
             };
             let (generation, manifest) = match store_run.await {
@@ -348,24 +353,55 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// Returns the last generation of the head's chain, and its merged changes. The old holder had the same changes in
+    /// Like [`Self::write_run`], for the longest part of a damaged chain that can be replayed.
+    async fn write_longest_run(
+        &self,
+        requester: Requester,
+        disk: &LoggedDisk,
+        head: &Head,
+    ) -> Result<(u64, ManifestRef)> {
+        let get_id = |generation| RecordId { disk_id: head.id, epoch: head.epoch, generation };
+        let chain_end = head.generation + iter_chain(head, &disk.records).count() as u64;
+        let mut max_generation = disk.outline.as_ref().map_or(chain_end, DiskOutline::get_max_generation);
+        let mut longest = (head.generation, head.manifest.clone());
+        while longest.0 < max_generation {
+            let candidates = get_id(longest.0 + 1)..=get_id(max_generation);
+            let unreadable = self.sources.unreadable_records.lock().range(candidates).next().copied();
+            // Damage that is not one record's, such as a missing pack, needs a binary search.
+            let generation = unreadable.map_or((longest.0 + max_generation).div_ceil(2), |id| id.generation - 1);
+            max_generation = unreadable.map_or(max_generation, |_| generation);
+            // The changes of a repacked record lack the blocks that later ones write.
+            match self.write_run(requester, disk, head, &ChangesByRecord::default(), generation).await {
+                Ok(run) if run.0 < generation => return Ok(run),
+                Ok(run) => longest = run,
+                Err(EngineError::Damaged(_)) if generation > longest.0 => max_generation = generation - 1,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(longest)
+    }
+
+    /// Returns the last generation of the head's chain up to `max_generation`, and its merged changes. The old holder had the same changes in
     /// memory, so its budget bounds them.
     async fn merge_chain(
         &self,
         head: &Head,
         disk: &LoggedDisk,
         repacked: &ChangesByRecord,
+        max_generation: u64,
     ) -> Result<(u64, Layer, Reservation)> {
         let (mut merged, mut reservation) = (Layer::default(), self.recoverer.memory.charge(0));
-        let mut generation = head.generation;
+        let (mut generation, is_included) =
+            (head.generation, |record: &&LoggedRecord| record.id.generation <= max_generation);
         let Some(outline) = &disk.outline else {
-            let chain = Vec::from_iter(iter_chain(head, &disk.records));
+            let chain = Vec::from_iter(iter_chain(head, &disk.records).take_while(is_included));
             generation += chain.len() as u64;
             return Ok((generation, self.merge_records(chain, repacked, merged, &mut reservation).await?, reservation));
         };
         loop {
             let first = RecordId { disk_id: head.id, epoch: head.epoch, generation: generation + 1 };
-            let window = outline.read_window(self.get_repacker(), first).await?;
+            let mut window = outline.read_window(self.get_repacker(), first).await?;
+            window.retain(|record| is_included(&record));
             if window.is_empty() {
                 return Ok((generation, merged, reservation));
             }
@@ -428,10 +464,11 @@ impl Replay<'_> {
         disk: &LoggedDisk,
         head: &Head,
         repacked: &ChangesByRecord,
+        max_generation: u64,
     ) -> Result<(u64, ManifestRef)> {
         let recoverer = self.recoverer;
-        let (generation, changes, mut reservation) = self.merge_chain(head, disk, repacked).await?;
-        if generation < self.descriptor.get_min_generation(head) {
+        let (generation, changes, mut reservation) = self.merge_chain(head, disk, repacked, max_generation).await?;
+        if generation < self.descriptor.get_min_generation(head) && self.takeover.salvaged_disk.is_none() {
             return Err(EngineError::from_outdated_head(&disk.key.name, self.log_id));
         } else if generation == head.generation {
             return Ok((generation, head.manifest.clone()));

@@ -1,11 +1,12 @@
 //! Reads the records of a sealed log, whichever part of it has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use wakedisk_format::{LogId, LogStoreAddress};
+use parking_lot::Mutex;
+use wakedisk_format::{LogId, LogStoreAddress, RecordId};
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
@@ -58,6 +59,8 @@ impl LogSource for BucketSource {
 pub(super) struct LogSources {
     pub log_id: LogId,
     pub log_stores: Vec<LogStoreAddress>,
+    /// Those whose replay has failed.
+    pub unreadable_records: Mutex<BTreeSet<RecordId>>,
     sources: BTreeMap<SourceId, Result<Arc<dyn LogSource>>>,
 }
 
@@ -78,7 +81,8 @@ impl LogSources {
         };
         let buckets = zonal_buckets.chain([(SourceId::MainBucket, Ok(recoverer.slots.clone()))]).map(create_source);
         let groups = server_groups.into_iter().map(|(number, source)| (SourceId::ServerGroup(number), Ok(source)));
-        Arc::new(Self { log_id, log_stores: log_stores.to_vec(), sources: buckets.chain(groups).collect() })
+        let sources = buckets.chain(groups).collect();
+        Arc::new(Self { log_id, log_stores: log_stores.to_vec(), unreadable_records: Mutex::default(), sources })
     }
 
     pub fn get_source(&self, id: SourceId) -> Result<Arc<dyn LogSource>> {

@@ -34,11 +34,12 @@ pub(super) async fn run_sweeps(recoverer: Arc<Recoverer>) {
 
 impl Recoverer {
     /// Cleans up each `Recovered` log that has more than its seals in the main bucket or a log store known to this host.
-    /// Returns those that keep records in the log stores until their retention has passed. With `start`, examines a
+    /// Returns those that keep records in log stores or on log servers until their retention has passed. With `start`, examines a
     /// bounded number of the main bucket's logs.
     pub async fn sweep_logs(self: &Arc<Self>, start: Option<LogId>) -> Vec<LogId> {
-        let ((main_logs, zonal_logs), _) = futures::join!(self.list_logs_with_commits(start), self.sweep_streams());
-        let (mut cleaned_logs, mut retained_logs) = (BTreeSet::new(), Vec::new());
+        let ((main_logs, zonal_logs), (_, mut retained_logs)) =
+            futures::join!(self.list_logs_with_commits(start), self.sweep_streams());
+        let mut cleaned_logs = BTreeSet::new();
         let log_ids = Vec::from_iter(main_logs.union(&zonal_logs).copied());
         let read_descriptor = |log_id| self.descriptors.read_descriptor(Class::Gc, log_id);
         let descriptors: Vec<_> =

@@ -78,20 +78,17 @@ enum Liveness {
 
 impl Recoverer {
     /// Checks a request from another host.
-    pub async fn verify_binding(&self, binding: PeerBinding) -> Result<(), BindingError> {
+    pub async fn verify_binding(self: &Arc<Self>, binding: PeerBinding) -> Result<(), BindingError> {
         let (hosts, key) = (&self.recoveries.known_hosts, (binding.sender_log_id, binding.receiver_log_id));
         if !hosts.verified_bindings.lock().contains(&key) {
-            binding.verify(&self.logs, &self.descriptors).await?;
-            hosts.verified_bindings.lock().insert(key);
+            let descriptor = binding.verify(&self.logs, &self.descriptors).await?;
+            if hosts.verified_bindings.lock().insert(key) {
+                self.start_witness(binding, &descriptor);
+            }
             hosts.new_sender_ids.lock().insert(binding.sender_log_id);
             hosts.has_new_sender.notify_one();
         }
         Ok(())
-    }
-
-    /// Returns whether the host of `log_id` has found one of this process's logs in its bucket, which is therefore this one.
-    pub(super) fn is_verified_sender(&self, log_id: LogId) -> bool {
-        self.recoveries.known_hosts.verified_bindings.lock().iter().any(|(sender_log_id, _)| *sender_log_id == log_id)
     }
 
     /// The host of `log_id`, which no probe reaches from its own successor, counts as alive until the result is dropped.

@@ -50,6 +50,9 @@ pub struct LogServerArgs {
     /// Sleep instead of polling a busy connection for up to 0.5 ms. It saves CPU time, and adds about 0.1 ms to a flush
     #[arg(long, env = "WAKEDISK_NO_BUSY_POLLING", value_parser = BoolishValueParser::new())]
     no_busy_polling: bool,
+    /// Accept a --data-dir in memory, for the clusters of `wakedisk dev`
+    #[arg(long, hide = true, env = "WAKEDISK_ALLOW_VOLATILE_DATA_DIR", value_parser = BoolishValueParser::new())]
+    allow_volatile_data_dir: bool,
     #[command(flatten)]
     api: ApiSettings,
 }
@@ -73,6 +76,9 @@ impl LogServerArgs {
     }
 
     fn open_journal(&self) -> anyhow::Result<Journal> {
+        if !self.allow_volatile_data_dir {
+            FileStorage::check_durability(&self.data_dir)?;
+        }
         let storage = FileStorage::open(&self.data_dir, self.capacity)?;
         let options = JournalOptions {
             zone: self.zone.clone(),

@@ -132,7 +132,7 @@ impl Connection {
         let error = match tokio::time::timeout(PROGRESS_TIMEOUT, self.endpoint.connect(&token)).await {
             Err(_) => LogServerError::Unavailable(format!("no connection within {PROGRESS_TIMEOUT:?}")),
             Ok(Err(error)) => error,
-            Ok(Ok((socket, mut channel))) => {
+            Ok(Ok((socket, mut channel, destination))) => {
                 let socket = Arc::new(socket);
                 {
                     let mut state = self.state.lock();
@@ -143,6 +143,7 @@ impl Connection {
                     biased;
                     Err(error) = self.receive_responses(&socket) => convert_error(error),
                     Err(error) = self.send_output(&socket) => convert_error(error),
+                    error = self.endpoint.wait_for_address_change(destination) => error,
                     error = self.wait_for_timeout() => match error {
                         Some(error) => error,
                         None => return,

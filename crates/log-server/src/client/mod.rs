@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use wakedisk_log_protocol::{
     LogServerClient, LogServerConnector, LogServerResult, MAX_SMALL_BATCH_SIZE, Request, ResponseHandler,
 };
+use wakedisk_store::Resolver;
 
 use self::connection::{Connection, Spawner};
 use self::endpoint::Endpoint;
@@ -36,10 +37,11 @@ pub fn create_connector<T>(
     credentials: impl ClientCredentials,
 ) -> LogServerConnector {
     let credentials: Arc<dyn ClientCredentials> = Arc::new(credentials);
+    let resolver = Arc::new(Resolver::default());
     let clients = Mutex::new(HashMap::<String, Arc<Client>>::new());
     let spawn_task: Spawner = Arc::new(move |task| drop(spawn_task(task)));
     Arc::new(move |url| {
-        let endpoint = Arc::new(Endpoint::parse(url, credentials.clone())?);
+        let endpoint = Arc::new(Endpoint::parse(url, credentials.clone(), resolver.clone())?);
         let create_client = || {
             let create_connection = || Connection::new(endpoint.clone(), spawn_task.clone());
             Arc::new(Client {

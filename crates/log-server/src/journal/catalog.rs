@@ -1,6 +1,7 @@
 //! The catalog lists the streams and their segments. Segments 0 and 1 each hold a copy.
 //!
-//! A copy is `MAGIC, version: u32, body_size: u32, checksum: u32` and the body in postcard's encoding. A change is
+//! A copy is `MAGIC, version: u32, body_size: u32, checksum: u32` and the body in postcard's encoding. The body may
+//! end with the identity of the storage, which release 0.5.0 ignores and drops. A change is
 //! synced to one copy and then to the other before it takes effect. So a power loss tears at most one, and damage
 //! to one never reverts a change that has taken effect.
 
@@ -29,6 +30,9 @@ pub struct Catalog {
     /// Counts the changes.
     pub revision: u64,
     pub streams: Vec<CatalogStream>,
+    /// The [`Storage::get_identity`] of the storage from which it was read, when it was written.
+    #[serde(skip)]
+    pub storage_identity: Option<u128>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,15 +59,23 @@ pub fn get_max_stream_count(segment_size: usize, segment_count: u32) -> usize {
 
 impl Catalog {
     /// Returns the newest valid copy, and the index of a copy whose overwriting cannot lose it. Without a valid
-    /// copy, the catalog is empty: a server that lacks a stream counts for nothing in a takeover.
+    /// copy, the catalog is empty: a server that lacks a stream counts for nothing in a takeover. Fails instead
+    /// if a copy cannot be read, since it may be valid.
     pub fn read(storage: &dyn Storage, segment_size: usize) -> io::Result<(Self, u32)> {
         let (mut buffer, mut copies, mut is_blank) = (AlignedBuffer::new(segment_size), Vec::new(), true);
+        let mut read_error = None;
         for copy_index in 0..COPY_COUNT {
-            storage.read_at(u64::from(copy_index) * segment_size as u64, &mut buffer)?;
+            if let Err(error) = storage.read_at(u64::from(copy_index) * segment_size as u64, &mut buffer) {
+                tracing::error!(copy_index, %error, "cannot read a copy of the catalog");
+                read_error = Some(error);
+                continue;
+            }
             is_blank &= buffer[..HEADER_SIZE] == [0; HEADER_SIZE];
             copies.extend(Self::decode(&buffer)?.map(|catalog| (catalog, COPY_COUNT - 1 - copy_index)));
         }
-        if copies.is_empty() && !is_blank {
+        if let Some(error) = read_error.filter(|_| copies.is_empty()) {
+            return Err(error);
+        } else if copies.is_empty() && !is_blank {
             tracing::error!("both copies of the catalog are damaged, so the server starts without streams");
         }
         Ok(copies.into_iter().max_by_key(|(catalog, _)| catalog.revision).unwrap_or_default())
@@ -78,7 +90,9 @@ impl Catalog {
         if version != VERSION {
             return Err(io::Error::other(format!("its format is {version}, and this release reads only {VERSION}")));
         }
-        postcard::from_bytes(body).map(Some).map_err(|error| io::Error::other(format!("invalid catalog: {error}")))
+        let (catalog, rest) =
+            postcard::take_from_bytes(body).map_err(|error| io::Error::other(format!("invalid catalog: {error}")))?;
+        Ok(Some(Self { storage_identity: rest.first_chunk().copied().map(u128::from_le_bytes), ..catalog }))
     }
 
     /// Fails unless the streams are distinct, and their segments are distinct and within the pool.
@@ -101,7 +115,8 @@ impl Catalog {
 
     /// Writes and syncs both copies, beginning with `first_copy_index`.
     pub fn write(&self, storage: &dyn Storage, segment_size: usize, first_copy_index: u32) -> io::Result<()> {
-        let body = postcard::to_vec(self).expect("a catalog is serializable");
+        let mut body = postcard::to_vec(self).expect("a catalog is serializable");
+        body.extend(storage.get_identity().into_iter().flat_map(u128::to_le_bytes));
         let mut copy = AlignedBuffer::new(HEADER_SIZE + body.len());
         assert!(copy.len() <= segment_size, "the limit on streams keeps the catalog within a segment");
         let mut cursor = &mut copy[..];

@@ -19,7 +19,7 @@ use az::{SaturatingAs, StrictAs};
 use parking_lot::{Mutex, MutexGuard};
 use wakedisk_log_protocol::{
     BatchRange, FencedStream, Incarnation, LogServerError, LogServerResult, OpenedStream, Response, ServerIdentity,
-    ServerStatus, StreamId, StreamSummary,
+    ServerStatus, StreamId, StreamSummary, derive_copied_incarnation,
 };
 
 use self::catalog::Catalog;
@@ -92,7 +92,8 @@ impl State {
     }
 
     fn to_catalog(&self, revision: u64) -> Catalog {
-        Catalog { revision, streams: self.streams.iter().map(|(id, stream)| stream.to_catalog_stream(*id)).collect() }
+        let streams = self.streams.iter().map(|(id, stream)| stream.to_catalog_stream(*id)).collect();
+        Catalog { revision, streams, storage_identity: None }
     }
 }
 
@@ -107,8 +108,18 @@ impl Journal {
         }
         // What the replay finds is counted as synced, although the previous process may have left it in a cache.
         storage.sync_writes()?;
-        let (catalog, stale_copy_index) = Catalog::read(&storage, segment_size)?;
+        let (mut catalog, stale_copy_index) = Catalog::read(&storage, segment_size)?;
         catalog.validate(segment_count, max_stream_count)?;
+        if catalog.storage_identity.zip(storage.get_identity()).is_some_and(|(stored, actual)| stored != actual) {
+            let stream_count = catalog.streams.len();
+            tracing::warn!(
+                stream_count,
+                "the pool is a copy, so a takeover does not rely on its streams being complete"
+            );
+            for stream in &mut catalog.streams {
+                stream.incarnation = derive_copied_incarnation(stream.incarnation);
+            }
+        }
         let used =
             BTreeSet::from_iter(catalog.streams.iter().flat_map(|stream| &stream.segments).map(|used| used.index));
         let free_indexes = (catalog::COPY_COUNT..segment_count).filter(|index| !used.contains(index));

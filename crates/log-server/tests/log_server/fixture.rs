@@ -31,13 +31,16 @@ pub fn create_batch(number: u64, data_size: usize) -> Batch {
 }
 
 pub fn open_journal(storage: impl Storage) -> Journal {
+    try_open_journal(storage).unwrap()
+}
+
+pub fn try_open_journal(storage: impl Storage) -> std::io::Result<Journal> {
     let max_log_bytes = (MAX_LOG_SEGMENT_COUNT * SEGMENT_SIZE) as u64;
     let generate_random = Box::new(rand::random);
     Journal::open(
         storage,
         JournalOptions { zone: "a".into(), segment_size: SEGMENT_SIZE, max_log_bytes, generate_random },
     )
-    .unwrap()
 }
 
 #[derive(Clone, Copy)]

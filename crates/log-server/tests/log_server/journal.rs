@@ -60,7 +60,7 @@ fn fence_fails_an_append_that_awaits_its_sync() {
     let (mut commit, mut results) = (GroupCommit::new(&fixture.journal), Vec::new());
     assert_eq!(commit.start_request(1, writer.create_append(1, 100)), None);
     assert_eq!(commit.start_request(2, other_writer.create_append(2, 100)), None);
-    assert_eq!(fixture.verify_batches(writer.stream), []);
+    assert_eq!(fixture.verify_batches(writer.stream), [0; 0]);
     commit.sync_batches(|request_id, result| results.push((request_id, result)));
     assert_eq!(results, [(1, Err(LogServerError::Fenced)), (2, Ok(Response::Done))]);
     for request in [Request::Open { stream: writer.stream }, writer.create_check(), writer.create_truncate(9)] {
@@ -247,6 +247,24 @@ fn power_loss_at_any_io_loses_no_acknowledged_batch_and_reports_no_damage() {
             let stored = BTreeSet::from_iter(restarted.verify_batches(writer.stream));
             assert!(!fenced.is_damaged && fenced.floor <= floors[index], "seed={seed}");
             assert!(acknowledged[index].range(fenced.floor..).all(|number| stored.contains(number)), "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn starts_with_one_unreadable_copy_of_the_catalog_but_not_with_two() {
+    for unreadable_copies in [&[0][..], &[1], &[0, 1]] {
+        let fixture = Fixture::new();
+        let writer = fixture.open_stream(1);
+        let (storage, mut read_numbers) = (fixture.storage.copy_after_power_loss(|| false), 0..);
+        storage.inject_failures(move |operation| {
+            operation == StorageOperation::Read && unreadable_copies.contains(&read_numbers.next().unwrap())
+        });
+        match try_open_journal(storage.clone()) {
+            Ok(journal) if unreadable_copies.len() == 1 => {
+                assert_eq!(Fixture { storage, journal }.fence_stream(writer.stream).incarnation, writer.incarnation);
+            }
+            result => assert!(result.is_err() && unreadable_copies.len() == 2, "{unreadable_copies:?}"),
         }
     }
 }

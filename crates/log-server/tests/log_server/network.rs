@@ -16,8 +16,8 @@ use wakedisk_log_protocol::{
 };
 use wakedisk_log_server::client::{ClientCredentials, create_connector};
 use wakedisk_log_server::{
-    DEFAULT_SEGMENT_SIZE, FileStorage, Journal, JournalOptions, MemoryStorage, Service, ServiceCredentials, Storage,
-    StorageOperation,
+    DEFAULT_SEGMENT_SIZE, FileStorage, GroupCommit, Journal, JournalOptions, MemoryStorage, Service,
+    ServiceCredentials, Storage, StorageOperation,
 };
 
 use crate::fixture::{Writer, create_data, create_index, create_stream_id};
@@ -295,4 +295,54 @@ async fn append_to_a_deleted_or_truncated_pool_is_not_acknowledged() {
         client.run_request(writer.create_append(1, 100)).await.unwrap_err();
         assert!(server.task.await.unwrap().unwrap_err().to_string().contains("deleted, replaced or truncated"));
     }
+}
+
+#[tokio::test]
+async fn connections_follow_the_newest_one_to_another_server() {
+    let start_server = || Server::start(MemoryStorage::new(POOL_SIZE), &CLEARTEXT);
+    let (first, second) = (start_server().await, start_server().await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = CLEARTEXT.connect(listener.local_addr().unwrap());
+    let targets = std::iter::once(first.address).chain(std::iter::repeat(second.address));
+    tokio::spawn(async move {
+        for target in targets {
+            let (mut input, mut output) =
+                (listener.accept().await.unwrap().0, TcpStream::connect(target).await.unwrap());
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut input, &mut output).await });
+        }
+    });
+    // Truncations would reach the second server, and appends the first.
+    let writer = open_stream(&client, 1).await;
+    assert_eq!(client.get_status().await.unwrap().stream_count, 0);
+    let wait_for_change = async {
+        while client.run_request(writer.create_check()).await != Err(LogServerError::UnknownStream) {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(30), wait_for_change).await.unwrap();
+}
+
+#[tokio::test]
+async fn streams_in_a_copy_of_the_file_have_other_incarnations() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, copy_path) = (directory.path().join("segments"), directory.path().join("copy"));
+    let open_storage = || FileStorage::open(directory.path(), Some(64 << 20)).unwrap();
+    let run_request = |request| {
+        let (zone, generate_random) = ("a".into(), Box::new(rand::random));
+        let options =
+            JournalOptions { zone, segment_size: DEFAULT_SEGMENT_SIZE, max_log_bytes: POOL_SIZE, generate_random };
+        GroupCommit::new(&Journal::open(open_storage(), options).unwrap()).start_request(0, request).unwrap().unwrap()
+    };
+    let stream = create_stream_id(1);
+    let Response::Opened(opened) = run_request(Request::Open { stream }) else { panic!() };
+    let get_incarnation = || match run_request(Request::Fence { stream, first_batch_number: 0 }) {
+        Response::Fenced(fenced) => fenced.incarnation,
+        response => panic!("response={response:?}"),
+    };
+    assert_eq!(get_incarnation(), opened.incarnation);
+    std::fs::copy(&path, &copy_path).unwrap();
+    let has_birth_time = std::fs::metadata(&path).unwrap().created().is_ok();
+    std::fs::rename(&copy_path, &path).unwrap();
+    let expected = opened.incarnation.wrapping_add(has_birth_time.into());
+    assert_eq!([get_incarnation(), get_incarnation()], [expected; 2]);
 }

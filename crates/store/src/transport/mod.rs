@@ -5,9 +5,9 @@
 
 mod connection;
 mod dialer;
-mod resolver;
+pub(crate) mod resolver;
 mod socket;
-mod tcp;
+pub(crate) mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -31,18 +31,23 @@ struct Entry {
     addresses: Arc<Mutex<Option<Vec<SocketAddr>>>>,
 }
 
-pub(super) struct Resolver {
+pub struct Resolver {
     look_up: fn(&str) -> std::io::Result<Vec<SocketAddr>>,
     entries: Mutex<FxHashMap<String, Entry>>,
 }
 
 impl Default for Resolver {
     fn default() -> Self {
-        Self { look_up: |host| Ok((host, 0).to_socket_addrs()?.collect()), entries: Mutex::default() }
+        Self::new(|host| Ok((host, 0).to_socket_addrs()?.collect()))
     }
 }
 
 impl Resolver {
+    /// `look_up` may block.
+    pub fn new(look_up: fn(&str) -> std::io::Result<Vec<SocketAddr>>) -> Self {
+        Self { look_up, entries: Mutex::default() }
+    }
+
     /// Returns addresses with port 0, in random order, which spreads connections over a store's servers.
     pub async fn resolve_host(&self, host: &str) -> Result<Vec<SocketAddr>, BoxError> {
         if let Ok(address) = host.parse::<IpAddr>() {
@@ -102,7 +107,7 @@ mod tests {
                 std::thread::park();
             },
         };
-        let resolver = Resolver { look_up, ..Resolver::default() };
+        let resolver = Resolver::new(look_up);
         let error = resolver.resolve_host("store").await.unwrap_err();
         assert_eq!(error.to_string(), "resolver: cannot resolve store: SERVFAIL");
         for _ in 0..3 {

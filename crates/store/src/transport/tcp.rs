@@ -13,7 +13,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The next address is tried after this long, or once an attempt fails. Earlier attempts continue.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-pub(super) async fn connect_to_any<T, F: Future<Output = io::Result<T>>>(
+pub async fn connect_to_any<T, F: Future<Output = io::Result<T>>>(
     addresses: Vec<SocketAddr>,
     connect: impl Fn(SocketAddr) -> F,
 ) -> io::Result<T> {

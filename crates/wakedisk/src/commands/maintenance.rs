@@ -104,7 +104,9 @@ impl Action for GcArgs {
     fn format_output(&self, report: &GcReport) -> String {
         let retained = match report.retained_log_count {
             0 => String::new(),
-            count => format!("; {count} recovered logs keep their records in the log stores for --log-retention"),
+            count => format!(
+                "; {count} recovered logs keep their records in log stores or on log servers for --log-retention"
+            ),
         };
         format_findings(&report.errors, report.error_count) + &self.format_totals(report) + &retained
     }

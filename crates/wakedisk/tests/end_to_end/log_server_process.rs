@@ -157,3 +157,12 @@ fn invalid_settings_are_refused_before_anything_is_allocated() {
     }
     assert!(!directory.path().join("data").exists());
 }
+
+#[test]
+fn refuses_a_data_directory_in_memory() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    // With this capacity, a server that accepts the directory exits too.
+    let output = build_command(directory.path()).env("WAKEDISK_CAPACITY", "512G").output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("is kept in memory"), "error={error}");
+}

@@ -1,7 +1,7 @@
 //! What happens to servers, and to the main bucket as a whole.
 
-use super::LogServerModel;
 use super::state::{Host, LogState, SERVER_COUNT, State, Stream};
+use super::{LogServerModel, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -17,6 +17,10 @@ pub enum Fault {
     RollBack {
         server: usize,
     },
+    /// Restarts without any batch, and notices that its file is a copy.
+    RestoreFile {
+        server: usize,
+    },
     /// Restarts without any batch, and notices the loss.
     Damage {
         server: usize,
@@ -26,7 +30,12 @@ pub enum Fault {
         group: usize,
         server: usize,
     },
+    ExchangeAddresses,
     CopyBucket,
+    /// The log's host continues on an outdated copy, where its heartbeats fail, and sends a request to a host there.
+    MoveHostToCopy,
+    /// A witness continues on an outdated copy, where its heartbeats fail.
+    MoveWitnessToCopy,
     /// Stops the host, and replaces the bucket by its copy.
     RestoreBucket,
 }
@@ -35,9 +44,12 @@ impl LogServerModel {
     pub(super) fn list_faults(&self) -> Vec<Fault> {
         use Fault::*;
         let mut faults = vec![LosePower];
-        faults.extend([CopyBucket, RestoreBucket].into_iter().filter(|_| self.has_bucket_copy));
+        let bucket_faults = [CopyBucket, RestoreBucket, MoveHostToCopy, MoveWitnessToCopy];
+        faults.extend(bucket_faults.into_iter().filter(|_| self.has_bucket_copy));
+        faults.extend(self.has_moved_servers.then_some(ExchangeAddresses));
         for server in 0..SERVER_COUNT {
             faults.extend([Restart { server }, Erase { server }, RollBack { server }, Damage { server }]);
+            faults.extend(self.has_moved_servers.then_some(RestoreFile { server }));
             faults.extend((0..self.member_counts.len()).map(|group| RepeatOpen { group, server }));
         }
         faults
@@ -63,6 +75,19 @@ impl LogServerModel {
             Fault::RollBack { server } => {
                 self.record_rollback(state, server)?;
                 restart_server(state, server, fault);
+            }
+            Fault::RestoreFile { server } => {
+                self.record_fault(state, 1 << server)?;
+                state.copied_servers |= 1 << server;
+                restart_server(state, server, fault);
+            }
+            Fault::ExchangeAddresses => state.has_exchanged_addresses = true,
+            Fault::MoveHostToCopy if state.backup.is_some() && !state.host.is_stopped => {
+                state.has_witness_in_copy |= !self.has_rule(Rule::ObserveHeartbeatAfterBinding);
+                stop_host(state, state.host.acknowledged_count);
+            }
+            Fault::MoveWitnessToCopy if state.backup.is_some() => {
+                state.has_witness_in_copy |= !self.has_rule(Rule::HeartbeatAfterRecovery);
             }
             Fault::LosePower => {
                 self.record_fault(state, (1 << SERVER_COUNT) - 1)?;
@@ -101,6 +126,9 @@ fn restart_server(state: &mut State, server: usize, fault: Fault) {
         match fault {
             Fault::Erase { .. } => *stream = Stream::default(),
             Fault::RollBack { .. } => (stream.records, stream.floor, stream.is_damaged) = (0, 0, false),
+            Fault::RestoreFile { .. } => {
+                *stream = Stream { incarnation: stream.incarnation, is_copied: true, ..Stream::default() };
+            }
             Fault::Damage { .. } => (stream.records, stream.is_damaged) = (0, true),
             _ => {}
         }

@@ -35,6 +35,8 @@ pub struct LogServerModel {
     pub max_rolled_back_server_count: u32,
     /// Each append may reach any member.
     pub has_misrouting: bool,
+    /// Servers exchange their addresses, or start on copies of their files.
+    pub has_moved_servers: bool,
     pub has_main_commits: bool,
     /// The host also raises floors, truncates streams and drops groups.
     pub has_checkpoints: bool,
@@ -62,7 +64,7 @@ impl LogServerModel {
     fn do_intact_members_count(&self, state: &State) -> bool {
         let is_counted = |group: usize, server: usize| {
             state.bucket.groups[group].is_none_or(|listed| {
-                self.create_view(&listed, server, state.streams[group][server]).proof == Proof::Continuous
+                self.create_view(state, &listed, server, state.streams[group][server]).proof == Proof::Continuous
             })
         };
         let mut members = self
@@ -129,7 +131,8 @@ impl Model for LogServerModel {
         let mut properties = vec![
             Property::<Self>::always(OPENED_DISK_HAS_EVERY_FLUSH, |_, state| {
                 state.bucket.log_state == LogState::Abandoned
-                    || state.rolled_back_servers.count_ones() > 1
+                    || state.rolled_back_servers != 0
+                        && (state.rolled_back_servers | state.copied_servers).count_ones() > 1
                     || state.opened_generation.is_none_or(|generation| generation >= state.host.acknowledged_count)
             }),
             Property::<Self>::always(OPENED_DISK_HAS_PUBLISHED_FLUSHES, |_, state| {

@@ -38,6 +38,9 @@ pub enum RecoveryAction {
         group: usize,
         is_in_copy: bool,
     },
+    /// The retention passes in the copy, while the original's host still runs. That it outlasts the takeover of a host which
+    /// has stopped or was fenced is an assumption.
+    EndRetention,
     DeleteStream {
         group: usize,
         server: usize,
@@ -48,6 +51,7 @@ impl LogServerModel {
     pub(super) fn list_recovery_actions(&self) -> Vec<RecoveryAction> {
         use RecoveryAction::*;
         let mut actions = vec![Claim, OpenDisk];
+        actions.extend(self.has_bucket_copy.then_some(EndRetention));
         actions.extend(
             [StartLeaseWait, FinishLeaseWait, ExpireHeartbeatLease, Abandon].into_iter().filter(|_| self.has_leases),
         );
@@ -66,13 +70,16 @@ impl LogServerModel {
         actions
     }
 
-    pub(super) fn create_view(&self, group: &Group, server: usize, stream: Stream) -> View {
-        let is_published = stream.incarnation == group.incarnations[server];
+    pub(super) fn create_view(&self, state: &State, group: &Group, server: usize, stream: Stream) -> View {
+        let is_found = !state.has_exchanged_addresses || server > 1 || self.has_rule(Rule::MatchAnswersByIncarnation);
+        let is_published = is_found && stream.incarnation == group.incarnations[server];
         let proof = if !is_published && self.has_rule(Rule::TrustOnlyPublishedIncarnations)
             || stream.floor > group.floor && self.has_rule(Rule::CheckStreamFloor)
             || stream.is_damaged && self.has_rule(Rule::RefuseDamagedStreams)
         {
             Proof::None
+        } else if stream.is_copied && self.has_rule(Rule::RefuseTwoCopiedMembers) {
+            Proof::Copied
         } else if stream.is_continuous || !self.has_rule(Rule::RequireBothRestartedMembers) {
             Proof::Continuous
         } else {
@@ -86,7 +93,8 @@ impl LogServerModel {
         let get_proof = |server: usize| views[server].map_or(Proof::None, |view| view.proof);
         let mut pairs = (0..self.member_counts[group]).flat_map(|right| (0..right).map(move |left| [left, right]));
         pairs.all(|pair| {
-            pair.map(get_proof).contains(&Proof::Continuous) || pair.map(get_proof) == [Proof::Restarted; 2]
+            let proofs = pair.map(get_proof);
+            proofs.contains(&Proof::Continuous) || proofs.contains(&Proof::Restarted) && !proofs.contains(&Proof::None)
         })
     }
 
@@ -140,11 +148,21 @@ impl LogServerModel {
                 };
                 // The hosts of a copy can recover its log at any time.
                 let is_recovered = if is_in_copy {
-                    !self.has_rule(Rule::DeleteOnlyInOwnBucket)
+                    state.has_witness_in_copy || !self.has_rule(Rule::DeleteOnlyInOwnBucket)
                 } else {
                     read.log_state == LogState::Recovered
                 };
                 state.swept_groups |= Mask::from(is_dropped || is_recovered) << group;
+            }
+            EndRetention
+                if state.backup.is_some() && !state.host.is_stopped && bucket.log_state == LogState::Active =>
+            {
+                let is_open = |stream: &Stream| stream.is_continuous && !stream.is_fenced;
+                (!state.streams.as_flattened().iter().any(is_open) || !self.has_rule(Rule::RetainOpenStreams))
+                    .then_some(())?;
+                for (group, streams) in state.streams.iter().enumerate() {
+                    state.swept_groups |= Mask::from(streams.iter().any(|stream| stream.incarnation != 0)) << group;
+                }
             }
             DeleteStream { group, server } if state.swept_groups & 1 << group != 0 => {
                 state.streams[group][server] = Stream::default();
@@ -180,7 +198,7 @@ impl LogServerModel {
             }
         };
         views[group][server].is_none().then_some(())?;
-        views[group][server] = Some(self.create_view(&state.bucket.groups[group]?, server, stream));
+        views[group][server] = Some(self.create_view(state, &state.bucket.groups[group]?, server, stream));
         state.recoverers[recoverer] = Recoverer::Fencing(views);
         Some(())
     }

@@ -21,6 +21,10 @@ pub enum Rule {
     TrustOnlyPublishedIncarnations,
     /// A member that has restarted shows that only together with the other member of a pair.
     RequireBothRestartedMembers,
+    /// An answer is that of the member whose incarnation it has, at whichever address.
+    MatchAnswersByIncarnation,
+    /// Two members that run on copies of their files do not show that together.
+    RefuseTwoCopiedMembers,
     /// A member that has found damage when it restarted shows nothing.
     RefuseDamagedStreams,
     /// A batch is replayed unless the members that lack it show that it was never acknowledged.
@@ -35,6 +39,12 @@ pub enum Rule {
     TruncateOnlyPublishedFloors,
     /// Until its log is `Recovered`, a stream is deleted only if no later descriptor can list its group.
     DeleteOnlyDroppedGroups,
-    /// The streams of a `Recovered` log are deleted at once only by a host of the log's own bucket.
+    /// The streams of a `Recovered` log are deleted at once only by a witness, whatever the bucket's URL.
     DeleteOnlyInOwnBucket,
+    /// A request of the log's host makes its receiver a witness only once a heartbeat of the log has followed it.
+    ObserveHeartbeatAfterBinding,
+    /// A witness deletes only after a heartbeat of its own that follows its read of the `Recovered` descriptor.
+    HeartbeatAfterRecovery,
+    /// The end of the retention deletes no stream of a log that has an open one.
+    RetainOpenStreams,
 }

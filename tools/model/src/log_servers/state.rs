@@ -19,6 +19,8 @@ pub struct Stream {
     pub is_continuous: bool,
     pub is_fenced: bool,
     pub is_damaged: bool,
+    /// Its server has found that it runs on a copy of its file.
+    pub is_copied: bool,
     pub floor: u8,
     pub records: Mask,
 }
@@ -101,6 +103,7 @@ pub struct Host {
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub enum Proof {
     None,
+    Copied,
     Restarted,
     Continuous,
 }
@@ -131,6 +134,10 @@ pub struct State {
     pub lease_wait: LeaseWait,
     /// A copy of the bucket, with the host's `acknowledged_count` at that time.
     pub backup: Option<(Bucket, u8)>,
+    /// A host on that copy takes itself for a witness of the log.
+    pub has_witness_in_copy: bool,
+    /// The addresses of servers 0 and 1 lead to each other.
+    pub has_exchanged_addresses: bool,
     /// The groups whose streams a sweep has decided to delete.
     pub swept_groups: Mask,
     pub fault_count: u8,
@@ -138,6 +145,8 @@ pub struct State {
     pub faulty_servers: Mask,
     /// Those of them that have lost data without a trace.
     pub rolled_back_servers: Mask,
+    /// Those that were restored from an outdated copy of their file.
+    pub copied_servers: Mask,
     /// The generation with which another host has opened the disk.
     pub opened_generation: Option<u8>,
     pub has_false_empty_flush: bool,

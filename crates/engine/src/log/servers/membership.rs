@@ -1,5 +1,6 @@
 //! Keeps the log supplied with a group of the best servers that work, and frees what the descriptor no longer needs.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const REBALANCING_INTERVAL: Duration = Duration::from_secs(60);
 /// For opening a stream and appending to it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A working member has this many times `OPEN_TIMEOUT`, since its request waits behind the log's appends.
+const MEMBER_TIMEOUT_COUNT: u32 = 10;
 /// Bounds the streams that a takeover fences while retired groups wait for checkpoints.
 const MAX_GROUP_COUNT: usize = 8;
 
@@ -61,10 +64,16 @@ impl ServerLog {
     /// Proposes the group if every server has opened its stream.
     async fn open_group(&self, log: &Log, group_number: u32, server_indices: &[usize]) {
         let open_stream = async |server_index: &usize| {
-            let result = timeout(OPEN_TIMEOUT, self.open_stream(log, group_number, *server_index)).await;
-            result
-                .map_err(|_| format!("it has not opened a stream within {OPEN_TIMEOUT:?}"))?
-                .map_err(|error| error.to_string())
+            let (mut request, mut timeout_count) = (pin!(self.open_stream(log, group_number, *server_index)), 0);
+            loop {
+                if let Ok(result) = timeout(OPEN_TIMEOUT, &mut request).await {
+                    return result.map_err(|error| error.to_string());
+                }
+                timeout_count += 1;
+                if timeout_count == MEMBER_TIMEOUT_COUNT || self.find_working_member(*server_index).is_none() {
+                    return Err(format!("it has not opened a stream within {:?}", OPEN_TIMEOUT * timeout_count));
+                }
+            }
         };
         let mut members = Vec::<GroupMember>::new();
         for (result, server_index) in
@@ -72,7 +81,11 @@ impl ServerLog {
         {
             match result.and_then(|member| check_distinct(&members, member)) {
                 Ok(member) => members.push(GroupMember::new(*server_index, member)),
-                Err(cause) => self.pool.record_failure(*server_index, cause),
+                // A member that stayed would be part of every further attempt.
+                Err(cause) => match self.find_working_member(*server_index) {
+                    Some((active_number, member_index)) => self.exclude_member(active_number, member_index, cause),
+                    None => self.pool.record_failure(*server_index, cause),
+                },
             }
         }
         let urls = Vec::from_iter(members.iter().map(|member| member.published.url.clone()));
@@ -84,6 +97,14 @@ impl ServerLog {
             let streams = server_indices.iter().map(|&server_index| UnusedStream { server_index, group_number });
             self.unused_streams.lock().extend(streams);
         }
+    }
+
+    /// Returns the number of the active group and the index of its member on `server_index`, unless that has failed.
+    fn find_working_member(&self, server_index: usize) -> Option<(u32, usize)> {
+        let state = self.state.lock();
+        let group = state.get_active_group()?;
+        let is_match = |member: &GroupMember| member.server_index == server_index && !member.has_failed;
+        Some((group.number, group.members.iter().position(is_match)?))
     }
 
     /// Opens a stream, and tests it with an empty batch.

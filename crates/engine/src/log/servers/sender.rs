@@ -133,7 +133,7 @@ impl ServerLog {
         self.send_requests(&log);
     }
 
-    fn exclude_member(&self, group_number: u32, member_index: usize, cause: String) {
+    pub(super) fn exclude_member(&self, group_number: u32, member_index: usize, cause: String) {
         let server_index = self.state.lock().exclude_member(group_number, member_index);
         server_index.inspect(|server_index| self.pool.record_failure(*server_index, cause));
     }

@@ -4,6 +4,7 @@ mod clean_up;
 mod proof;
 mod reader;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,18 +12,19 @@ use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, ServerGroup};
 use wakedisk_log_protocol::{FencedStream, LogServerError, LogServerResult, StreamId};
 
 pub(super) use self::clean_up::run_stream_sweeps;
-use self::proof::GroupView;
+pub(crate) use self::proof::GroupView;
 use self::reader::GroupReader;
 use super::Recoverer;
 use super::index::LogIndex;
 use super::progress::Takeover;
+use super::salvage::skip_damage;
 use super::source::LogSource;
-use crate::bucket::{StoredRecord, create_stream_id};
+use crate::bucket::{LogServers, StoredRecord, create_stream_id};
 use crate::error::{EngineError, Result};
 use crate::util::memory::Reservation;
 
@@ -62,15 +64,43 @@ pub(super) fn connect_groups(
 }
 
 /// Rule `FenceBeforeRead`: the same request fences the stream and lists its batches.
-async fn fence_member(recoverer: &Recoverer, url: &str, stream: StreamId, floor: u64) -> LogServerResult<FencedStream> {
-    let client = recoverer.log_servers.connect(url).map_err(|error| LogServerError::Unavailable(error.to_string()))?;
-    let fence = async move { timeout(FENCE_TIMEOUT, client.fence_stream(stream, floor)).await };
-    let result = recoverer.supervisor.run_in_task("fence", fence).await;
-    result.unwrap_or_else(|_| Err(LogServerError::Unavailable(format!("no answer in {FENCE_TIMEOUT:?}"))))
+fn fence_stream(
+    servers: &LogServers,
+    url: &str,
+    stream: StreamId,
+    floor: u64,
+    fence_timeout: Duration,
+) -> impl Future<Output = LogServerResult<FencedStream>> + use<> {
+    let client = servers.connect(url).map_err(|error| LogServerError::Unavailable(error.to_string()));
+    async move {
+        let result = timeout(fence_timeout, client?.fence_stream(stream, floor)).await;
+        result.unwrap_or_else(|_| Err(LogServerError::Unavailable(format!("no answer in {fence_timeout:?}"))))
+    }
 }
 
-/// Returns once the members' answers are complete. Until then it asks those again that do not count, since a server may
-/// return with the right disk at any time.
+/// Returns the members' published URLs, and the others at which a member may be by now.
+fn list_urls<'a>(servers: &'a LogServers, group: &'a ServerGroup) -> [Vec<&'a str>; 2] {
+    let member_urls = Vec::from_iter(group.members.iter().map(|member| &*member.url));
+    let other_urls = servers.own_urls.iter().map(String::as_str).filter(|url| !member_urls.contains(url)).collect();
+    [member_urls, other_urls]
+}
+
+/// Like [`fence_group`], but asks each address once. The group's log is not `Active`.
+pub(crate) async fn fence_group_once(servers: &LogServers, stream: StreamId, group: &ServerGroup) -> GroupView {
+    let mut view = GroupView::new(group.clone());
+    for urls in list_urls(servers, group) {
+        let fences = urls.iter().map(|url| fence_stream(servers, url, stream, group.floor, INACTIVITY_TIMEOUT));
+        let answers = join_all(fences).await;
+        urls.iter().zip(answers).for_each(|(url, answer)| view.record_answer(url, answer));
+        if view.is_complete() {
+            break;
+        }
+    }
+    view
+}
+
+/// Returns once the members' answers are complete. Until then it asks again at each address that shows no member which
+/// counts, since a server may return with the right disk at any time.
 async fn fence_group(
     recoverer: &Recoverer,
     takeover: &Takeover,
@@ -78,23 +108,26 @@ async fn fence_group(
     group: &ServerGroup,
     wait: Wait,
 ) -> GroupView {
-    let ask_member = |index: usize, delay: Duration| async move {
+    let ask_server = |(url, delay): (_, Duration)| async move {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        (index, delay, fence_member(recoverer, &group.members[index].url, stream, group.floor).await)
+        let fence = fence_stream(&recoverer.log_servers, url, stream, group.floor, FENCE_TIMEOUT);
+        (url, delay, recoverer.supervisor.run_in_task("fence", fence).await)
     };
-    let mut fences =
-        FuturesUnordered::from_iter((0..group.members.len()).map(|index| ask_member(index, Duration::ZERO)));
+    let [member_urls, mut other_urls] = list_urls(&recoverer.log_servers, group);
+    let mut silent_urls = BTreeSet::from_iter(other_urls.iter().copied());
+    // The addresses without a request in flight, each with the delay of its next one.
+    let mut idle_urls = BTreeMap::from_iter(member_urls.into_iter().map(|url| (url, Duration::ZERO)));
     let (mut view, started_at, log_id) = (GroupView::new(group.clone()), Instant::now(), takeover.log_id);
-    let mut stall: Option<Arc<EngineError>> = None;
+    let (mut fences, mut stall) = (FuturesUnordered::new(), None::<Arc<EngineError>>);
     loop {
         let is_waiting =
             wait == Wait::ForAllMembers && !view.has_all_answers() && started_at.elapsed() < LAST_MEMBER_TIMEOUT;
         if !is_waiting && view.is_complete() {
             return view;
         }
-        if view.has_all_answers() || started_at.elapsed() >= INACTIVITY_TIMEOUT {
+        if view.has_all_answers() && silent_urls.is_empty() || started_at.elapsed() >= INACTIVITY_TIMEOUT {
             if takeover.salvaged_disk.is_some() {
                 return view;
             }
@@ -106,16 +139,18 @@ async fn fence_group(
             }
             stall = Some(takeover.report_stall(EngineError::LogUnavailable(cause)));
         }
-        let deadline = Instant::now() + MAX_RETRY_DELAY;
-        match timeout_at(deadline, fences.next()).await {
-            Ok(Some((index, delay, answer))) => {
-                if !view.record_answer(index, answer) {
-                    fences.push(ask_member(index, (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY)));
-                }
-            }
-            // Every member counts, and yet all lack an acknowledged batch.
-            Ok(None) => fences.extend((0..group.members.len()).map(|index| ask_member(index, MAX_RETRY_DELAY))),
-            Err(_) => {}
+        if view.has_all_answers() || started_at.elapsed() >= MAX_RETRY_DELAY {
+            idle_urls.extend(other_urls.drain(..).map(|url| (url, Duration::ZERO)));
+        }
+        fences.extend(idle_urls.extract_if(.., |url, _| view.needs_answer(url)).map(ask_server));
+        if fences.is_empty() {
+            // An address has shown several members in turn.
+            fences.extend(std::mem::take(&mut idle_urls).into_iter().map(ask_server));
+        }
+        if let Ok(Some((url, delay, answer))) = timeout(MAX_RETRY_DELAY, fences.next()).await {
+            view.record_answer(url, answer);
+            silent_urls.remove(url);
+            idle_urls.insert(url, (delay * 2).clamp(FIRST_RETRY_DELAY, MAX_RETRY_DELAY));
         }
     }
 }
@@ -146,16 +181,18 @@ impl FencedGroups {
     }
 
     /// Adds the records of every batch that may have been acknowledged to `index`, except those that `table` covers.
+    /// A salvage skips the batches whose index is damaged.
     pub async fn index_batches(
         &self,
         recoverer: &Recoverer,
         index: &Mutex<LogIndex>,
         table: &Arc<CheckpointTable>,
+        is_salvage: bool,
     ) -> Result<()> {
         for reader in &self.readers {
             let decode_batches = |numbers: Vec<u64>| {
                 let (reader, table) = (reader.clone(), table.clone());
-                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers, &table))
+                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers, &table, is_salvage))
             };
             let jobs =
                 Vec::from_iter(reader.get_view().list_needed_batches().chunks(BATCHES_PER_JOB).map(<[u64]>::to_vec));
@@ -184,10 +221,16 @@ impl FencedGroups {
     }
 }
 
-fn decode_batches(reader: &GroupReader, numbers: &[u64], table: &CheckpointTable) -> Result<Vec<StoredRecord>> {
+fn decode_batches(
+    reader: &GroupReader,
+    numbers: &[u64],
+    table: &CheckpointTable,
+    is_salvage: bool,
+) -> Result<Vec<StoredRecord>> {
     let mut copies = Vec::new();
     for number in numbers {
-        copies.extend(reader.decode_batch(*number)?.filter(|copy| !table.covers_record(copy.entry.id)));
+        let batch = skip_damage(is_salvage, reader.decode_batch(*number))?.into_iter().flatten();
+        copies.extend(batch.filter(|copy| !table.covers_record(copy.entry.id)));
     }
     Ok(copies)
 }
@@ -199,14 +242,8 @@ pub(super) async fn list_available_copies(
     descriptor: &LogDescriptor,
 ) -> impl Iterator<Item = StoredRecord> + use<> {
     let read_group = async |group: &ServerGroup| {
-        let (stream, mut view) = (get_stream_id(log_id, descriptor, group), GroupView::new(group.clone()));
-        let fences = group
-            .members
-            .iter()
-            .map(|member| timeout(INACTIVITY_TIMEOUT, fence_member(recoverer, &member.url, stream, group.floor)));
-        for (index, answer) in join_all(fences).await.into_iter().enumerate() {
-            answer.into_iter().for_each(|answer| _ = view.record_answer(index, answer));
-        }
+        let stream = get_stream_id(log_id, descriptor, group);
+        let view = fence_group_once(&recoverer.log_servers, stream, group).await;
         GroupReader::new(&recoverer.log_servers, stream, group, Some(view))
     };
     join_all(descriptor.server_groups.iter().map(read_group)).await.into_iter().flat_map(|reader| {

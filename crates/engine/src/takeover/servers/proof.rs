@@ -1,13 +1,14 @@
 //! What the answers of a group's members prove. It does no I/O.
 
-use wakedisk_format::ServerGroup;
-use wakedisk_log_protocol::{BatchSummary, FencedStream, LogServerError, LogServerResult};
+use wakedisk_format::{ServerGroup, ServerMember};
+use wakedisk_log_protocol::{BatchSummary, FencedStream, LogServerError, LogServerResult, count_stream_copies};
 
-/// What a member's answer to a fence shows about the batches that it lacks.
-#[derive(Clone, PartialEq, Eq)]
+/// What a member's answer to a fence shows about the batches that it lacks, weakest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Proof {
-    /// With the reason.
-    None(String),
+    None,
+    /// It has not acknowledged them, unless the copy of its file on which it runs is outdated.
+    Copied,
     /// It has not acknowledged them, unless it was rolled back.
     Restarted,
     /// It has not acknowledged them, and never will.
@@ -15,14 +16,17 @@ enum Proof {
 }
 
 struct MemberView {
+    /// Where it has answered, or else its published one.
+    url: String,
     proof: Proof,
+    description: String,
     /// In order of number, from the group's floor on.
     batches: Vec<BatchSummary>,
     has_answered: bool,
 }
 
-/// The latest answer of each member of one group.
-pub(super) struct GroupView {
+/// The best answer of each member of one group.
+pub(crate) struct GroupView {
     pub group: ServerGroup,
     members: Vec<MemberView>,
 }
@@ -33,40 +37,96 @@ impl MemberView {
     }
 }
 
+/// `stream` is that of a member of `group`, after `copy_count` copies of its server's file. Rules `CheckStreamFloor` and
+/// `RefuseDamagedStreams`.
+fn evaluate_stream(group: &ServerGroup, stream: &FencedStream, copy_count: u16) -> (Proof, String) {
+    let (actual_floor, floor) = (stream.floor, group.floor);
+    if actual_floor > floor {
+        let description = format!(
+            "it has dropped the batches below {actual_floor}, but the descriptor needs those from {floor} on, as in a restored bucket"
+        );
+        (Proof::None, description)
+    } else if stream.is_damaged {
+        (Proof::None, "it has found damage in the log's stream".into())
+    } else if copy_count > 0 {
+        (Proof::Copied, "it runs on a copy of its file, so it counts only together with servers that do not".into())
+    } else if stream.is_continuous {
+        (Proof::Continuous, "it counts".into())
+    } else {
+        (Proof::Restarted, "it has restarted, so it counts only together with the others".into())
+    }
+}
+
 impl GroupView {
     pub fn new(group: ServerGroup) -> Self {
-        let create_view = |_| MemberView {
-            proof: Proof::None("it does not answer".into()),
+        let create_view = |member: &ServerMember| MemberView {
+            url: member.url.clone(),
+            proof: Proof::None,
+            description: "it does not answer".into(),
             batches: Vec::new(),
             has_answered: false,
         };
         Self { members: group.members.iter().map(create_view).collect(), group }
     }
 
-    /// Returns whether the member counts, so that a later answer could not show more. Rules
-    /// `TrustOnlyPublishedIncarnations`, `CheckStreamFloor` and `RefuseDamagedStreams`.
-    pub fn record_answer(&mut self, member_index: usize, answer: LogServerResult<FencedStream>) -> bool {
-        let (incarnation, floor) = (u128::from(self.group.members[member_index].incarnation), self.group.floor);
-        let proof = match &answer {
-            Err(LogServerError::UnknownStream) => {
-                Proof::None("it has lost the log's stream, or is another server".into())
-            }
-            Err(error) => Proof::None(error.to_string()),
-            Ok(stream) if stream.incarnation != incarnation => {
-                Proof::None("it has lost the log's stream and opened it again, or is another server".into())
-            }
-            Ok(stream) if stream.floor > floor => Proof::None(format!(
-                "it has dropped the batches below {}, but the descriptor needs those from {floor} on, as in a restored bucket",
-                stream.floor
-            )),
-            Ok(stream) if stream.is_damaged => Proof::None("it has found damage in the log's stream".into()),
-            Ok(stream) if stream.is_continuous => Proof::Continuous,
-            Ok(_) => Proof::Restarted,
-        };
+    /// Rules `MatchAnswersByIncarnation` and `TrustOnlyPublishedIncarnations`: `answer` is that of the member whose
+    /// incarnation it has, whichever `url` it came from.
+    pub fn record_answer(&mut self, url: &str, answer: LogServerResult<FencedStream>) {
         let has_answered = matches!(answer, Ok(_) | Err(LogServerError::UnknownStream));
-        let batches = answer.map(|stream| stream.batches).unwrap_or_default();
-        self.members[member_index] = MemberView { proof, batches, has_answered };
-        !matches!(self.members[member_index].proof, Proof::None(_))
+        let (description, mut batches) = match answer {
+            Err(LogServerError::UnknownStream) => ("it has lost the log's stream, or is another server".into(), vec![]),
+            Err(error) => (error.to_string(), Vec::new()),
+            Ok(stream) => {
+                let count_copies = |(index, member): (usize, &ServerMember)| {
+                    Some((index, count_stream_copies(member.incarnation.into(), stream.incarnation)?))
+                };
+                match self.group.members.iter().enumerate().find_map(count_copies) {
+                    Some((index, copy_count)) => return self.record_stream(url, index, stream, copy_count),
+                    None => (
+                        "it has lost the log's stream and opened it again, or is another server".into(),
+                        stream.batches,
+                    ),
+                }
+            }
+        };
+        for member in self.members.iter_mut().filter(|member| member.url == url && member.proof == Proof::None) {
+            (member.description, member.batches) = (description.clone(), std::mem::take(&mut batches));
+            member.has_answered = has_answered;
+        }
+    }
+
+    fn record_stream(&mut self, url: &str, member_index: usize, stream: FencedStream, copy_count: u16) {
+        let zone = &self.group.members[member_index].zone;
+        for member in self.members.iter_mut().filter(|member| member.url == url && member.proof == Proof::None) {
+            (member.description, member.batches) =
+                (format!("its address reaches the member of zone {zone}"), Vec::new());
+            member.has_answered = true;
+        }
+        let (proof, description) = evaluate_stream(&self.group, &stream, copy_count);
+        if proof >= self.members[member_index].proof {
+            self.members[member_index] =
+                MemberView { url: url.to_owned(), proof, description, batches: stream.batches, has_answered: true };
+        }
+    }
+
+    /// Returns whether a further answer from `url` could complete the view.
+    pub fn needs_answer(&self, url: &str) -> bool {
+        !self.members.iter().any(|member| member.url == url && member.proof >= Proof::Restarted)
+            || self.covers_all_pairs(|_| true) && self.find_missing_batch().is_some()
+    }
+
+    pub fn get_url(&self, member_index: usize) -> &str {
+        &self.members[member_index].url
+    }
+
+    pub fn has_batch(&self, member_index: usize, number: u64) -> bool {
+        self.members[member_index].find_batch(number).is_some()
+    }
+
+    /// Returns why the member would not count in a takeover by itself.
+    pub fn describe_defect(&self, member_index: usize) -> Option<&str> {
+        let member = &self.members[member_index];
+        (member.proof != Proof::Continuous).then_some(&member.description)
     }
 
     pub fn has_answered(&self, member_index: usize) -> bool {
@@ -77,15 +137,18 @@ impl GroupView {
         self.members.iter().all(|member| member.has_answered)
     }
 
-    /// Returns whether no two members have acknowledged a batch that all of `is_included` lack. Rule
-    /// `RequireBothRestartedMembers`: of two that have restarted, at most one was rolled back.
+    /// Returns whether no two members have acknowledged a batch that all of `is_included` lack. Rules
+    /// `RequireBothRestartedMembers` and `RefuseTwoCopiedMembers`: of two that have restarted, at most one was rolled
+    /// back, unless both are known to run on copies.
     fn covers_all_pairs(&self, is_included: impl Fn(&MemberView) -> bool) -> bool {
-        let has_proof = |member: &MemberView, proof: Proof| member.proof == proof && is_included(member);
+        let get_proof = |member: &MemberView| if is_included(member) { member.proof } else { Proof::None };
         self.members.iter().enumerate().all(|(index, left)| {
             self.members[..index].iter().all(|right| {
-                has_proof(left, Proof::Continuous)
-                    || has_proof(right, Proof::Continuous)
-                    || has_proof(left, Proof::Restarted) && has_proof(right, Proof::Restarted)
+                let (left, right) = (get_proof(left), get_proof(right));
+                matches!(
+                    (left.max(right), left.min(right)),
+                    (Proof::Continuous, _) | (Proof::Restarted, Proof::Restarted | Proof::Copied)
+                )
             })
         })
     }
@@ -112,13 +175,8 @@ impl GroupView {
 
     /// Says why the view is not complete.
     pub fn describe_gap(&self) -> String {
-        let describe_member = |(member, view): (&wakedisk_format::ServerMember, &MemberView)| {
-            let cause = match &view.proof {
-                Proof::None(cause) => cause,
-                Proof::Restarted => "it has restarted, so it counts only together with the others",
-                Proof::Continuous => "it counts",
-            };
-            format!("{} in zone {}: {cause}", member.url, member.zone)
+        let describe_member = |(member, view): (&ServerMember, &MemberView)| {
+            format!("{} in zone {}: {}", view.url, member.zone, view.description)
         };
         let missing_batch = self.find_missing_batch().filter(|_| self.covers_all_pairs(|_| true));
         let missing_batch = missing_batch.map(|number| format!("none has batch {number}, which was acknowledged"));

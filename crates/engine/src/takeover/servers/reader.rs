@@ -70,11 +70,14 @@ impl GroupReader {
         group: &ServerGroup,
         view: Option<GroupView>,
     ) -> Arc<Self> {
-        let create_member = |(index, member): (usize, &wakedisk_format::ServerMember)| MemberReader {
-            url: member.url.clone(),
-            client: servers.connect(&member.url),
-            is_avoided: view.as_ref().is_some_and(|view| !view.has_answered(index)).into(),
-            answer_count: AtomicUsize::new(0),
+        let create_member = |(index, member): (usize, &wakedisk_format::ServerMember)| {
+            let url = view.as_ref().map_or(&*member.url, |view| view.get_url(index));
+            MemberReader {
+                url: url.to_owned(),
+                client: servers.connect(url),
+                is_avoided: view.as_ref().is_some_and(|view| !view.has_answered(index)).into(),
+                answer_count: AtomicUsize::new(0),
+            }
         };
         Arc::new(Self {
             log_id: stream.log_id.into(),
@@ -150,7 +153,7 @@ impl GroupReader {
     /// Returns empty bytes for each of `ranges` that no member supplies.
     async fn read_ranges(&self, ranges: Vec<BatchRange>) -> Vec<Bytes> {
         let _permit = self.permits.acquire().await;
-        let (mut records, mut failure) = (vec![None; ranges.len()], None);
+        let (mut records, mut failures) = (vec![None; ranges.len()], Vec::new());
         let (mut untried_members, mut reads) = (self.order_members().into_iter(), FuturesUnordered::new());
         while records.contains(&None) {
             let member_index = untried_members.next();
@@ -172,12 +175,16 @@ impl GroupReader {
                         .zip(results)
                         .for_each(|(index, bytes)| records[index] = records[index].take().or(bytes));
                 }
-                Some((index, _, Err(cause))) if self.view.as_ref().is_some_and(|view| view.has_answered(index)) => {
-                    failure = Some(format!("{}: {cause}", self.members[index].url));
-                }
-                Some(_) => {}
+                Some((index, _, Err(cause))) => failures.push((index, cause)),
                 None => {
-                    drop(failure.map(|cause| self.failure.set(cause)));
+                    let missing = ranges.iter().zip(&records).filter(|(_, record)| record.is_none());
+                    let has_missing_record = |(index, _): &(usize, String)| {
+                        let mut numbers = missing.clone().map(|(range, _)| range.batch_number);
+                        self.view.as_ref().is_some_and(|view| numbers.any(|number| view.has_batch(*index, number)))
+                    };
+                    if let Some((index, cause)) = failures.into_iter().find(has_missing_record) {
+                        drop(self.failure.set(format!("{}: {cause}", self.members[index].url)));
+                    }
                     break;
                 }
             }

@@ -238,3 +238,27 @@ async fn start_refuses_wrong_settings_but_not_servers_that_are_down() {
     servers.0[1].pause();
     assert_eq!(start_host(Cluster::default(), [0, 1, 2]).await, "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_that_opens_no_stream_has_failed() {
+    let mut scenario = start_scenario().await;
+    let refusal = LogFault::Refuse(wakedisk_log_protocol::LogServerError::Full("no segment is free".into()));
+    scenario.holder.server_connections.0[0]
+        .set_interceptor(move |request| (request.get_kind() == "open").then(|| refusal.clone()));
+    scenario.get_server(1).restart();
+    run_flushes(&mut scenario, 15).await;
+    assert_eq!(list_groups(&scenario), [[1, 2]]);
+    let open_count = scenario.holder.server_connections.0[2].count_requests("open");
+    assert!(open_count < 20, "open_count={open_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_opens_streams_slowly_stays() {
+    let mut scenario = start_scenario().await;
+    let delay = LogFault::DelayRequest(Duration::from_millis(1500));
+    scenario.holder.server_connections.0[0]
+        .set_interceptor(move |request| (request.get_kind() == "open").then(|| delay.clone()));
+    scenario.get_server(1).kill();
+    assert_no_flush_delayed(&mut scenario, 15).await;
+    assert_eq!(list_groups(&scenario), [[0, 2]]);
+}

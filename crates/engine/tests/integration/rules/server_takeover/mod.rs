@@ -3,6 +3,7 @@
 mod clean_up;
 mod proofs;
 mod reads;
+mod salvage;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{EngineError, RequestScope};
 use wakedisk_log_protocol::Request;
-use wakedisk_test_support::{LogFault, TestLogServer};
+use wakedisk_test_support::{LogFault, LogServers, TestLogServer};
 
 use super::{flush_to_two_servers, set_fault, start_scenario, start_stalled_wake};
-use crate::fixture::{Image, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, Image, parse_name, sleep_seconds};
 use crate::rules::script::*;
 use crate::rules::server_commits::list_streams;
 
@@ -251,4 +251,66 @@ async fn discard_that_outlasts_its_deadline_leaves_the_loss_to_its_repetition() 
     let result = RequestScope::run_request(Some(deadline), engine.accept_checkpoint(&name, true)).await;
     assert_eq!(result.err(), Some(EngineError::Expired));
     assert!(engine.accept_checkpoint(&name, true).await.unwrap().1.is_some(), "the repetition reports no loss");
+}
+
+#[tokio::test(start_paused = true)]
+async fn finds_members_whose_addresses_were_exchanged() {
+    for targets in [[1, 0, 2], [1, 2, 0]] {
+        let mut scenario = start_scenario().await;
+        flush_to_two_servers(&mut scenario, [0]).await;
+        scenario.holder.process.crash();
+        for (connection, target) in scenario.peer.server_connections.0.iter().zip(targets) {
+            let fault = LogFault::Misroute(scenario.get_server(target).clone());
+            connection.set_interceptor(move |_| Some(fault.clone()));
+        }
+        let wake = timeout(Duration::from_secs(5), start_forced_wake(&scenario.peer, "disk"));
+        scenario.image.assert_equal(&*wake.await.expect("the takeover waits")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_addresses_of_one_member_count_once() {
+    let mut scenario = start_scenario().await;
+    flush_to_two_servers(&mut scenario, [0]).await;
+    scenario.holder.process.crash();
+    set_fault(&scenario.peer, &[0, 1], "fence", LogFault::Misroute(scenario.get_server(2).clone()));
+    let wake = start_stalled_wake(&scenario, "its address reaches the member of zone zone-2").await;
+    scenario.peer.server_connections.0[1].clear_interceptor();
+    scenario.image.assert_equal(&*wake.await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn finds_members_at_the_addresses_in_the_settings_of_the_recoverer() {
+    let log_servers = LogServers::new(6);
+    let urls = log_servers.list_urls();
+    let cluster = Cluster { log_servers: Some(log_servers), ..Cluster::default() };
+    let mut scenario = Scenario::start_in_cluster(cluster, |config| config.log_servers = urls[..3].to_vec()).await;
+    let recoverer = start_passive_host(&scenario.cluster, |config| config.log_servers = urls[3..].to_vec()).await;
+    flush_to_two_servers(&mut scenario, [0]).await;
+    scenario.holder.process.crash();
+    for index in 0..3 {
+        let fault = LogFault::Misroute(scenario.get_server(index).clone());
+        recoverer.server_connections.0[index].set_partitioned(true);
+        recoverer.server_connections.0[index + 3].set_interceptor(move |_| Some(fault.clone()));
+    }
+    let wake = timeout(Duration::from_secs(5), start_forced_wake(&recoverer, "disk"));
+    scenario.image.assert_equal(&*wake.await.expect("the takeover waits")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_on_copies_of_their_files_show_no_absence_together() {
+    for copied_count in [1, 2] {
+        let mut scenario = start_scenario().await;
+        let images = [0, 1].map(|index| scenario.get_server(index).copy_image().with_other_identity());
+        flush_to_two_servers(&mut scenario, [0]).await;
+        scenario.holder.process.crash();
+        let current_image = scenario.get_server(1).copy_image();
+        (0..3).for_each(|index| scenario.get_server(index).restart());
+        (0..copied_count).for_each(|index| scenario.get_server(index).restore_image(&images[index]));
+        if copied_count == 2 {
+            drop(start_stalled_wake(&scenario, "it runs on a copy of its file").await);
+            scenario.get_server(1).restore_image(&current_image);
+        }
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    }
 }

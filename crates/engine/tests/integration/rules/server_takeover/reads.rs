@@ -249,3 +249,40 @@ async fn fsck_reports_failed_members_and_damaged_batches_without_fencing() {
     scenario.get_server(2).restart();
     assert_problem("log-2:7500 in server group 0").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_record_fails_only_its_disk_beside_an_emptied_server() {
+    let (mut scenario, mut other_image) = (start_scenario().await, Image::default());
+    other_image.write_blocks(&scenario.other_disk, [0]).await;
+    assert!(try_flush(&scenario.other_disk).await);
+    flush_to_two_servers(&mut scenario, [0]).await;
+    scenario.holder.process.crash();
+    scenario.get_server(2).wipe();
+    (0..2).for_each(|index| assert!(scenario.get_server(index).corrupt_bytes(&scenario.image.get_block(0)[..16]) > 0));
+    let name = parse_name("disk");
+    let wake = timeout(Duration::from_secs(20), scenario.peer.engine.wake_disk(&name, WakeMode::Force));
+    assert_damaged(wake.await.expect("the takeover waits"));
+    other_image.assert_equal(&*start_forced_wake(&scenario.peer, "other").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_names_the_servers_that_a_stalled_takeover_waits_for() {
+    for is_rolled_back in [false, true] {
+        let mut scenario = start_scenario().await;
+        let images = [0, 1, 2].map(|index| scenario.get_server(index).copy_image());
+        scenario.write_and_flush([0]).await;
+        sleep_seconds(2).await;
+        scenario.holder.process.crash();
+        (0..3).for_each(|index| scenario.get_server(index).stop());
+        assert!(scenario.get_server(0).corrupt_bytes(&scenario.image.get_block(0)[..16]) > 0);
+        for (index, image) in images.iter().enumerate() {
+            let server = scenario.get_server(index);
+            if is_rolled_back { server.restore_image(image) } else { server.start() }
+        }
+        let cause = if is_rolled_back { "which was acknowledged" } else { "it has found damage" };
+        drop(start_stalled_wake(&scenario, cause).await);
+        let problems = scenario.peer.check_disks().await.problems.join("\n");
+        let is_named = |index| problems.contains(&format!("log-{index}:7500 in server group 0"));
+        assert!((0..3).all(is_named) && problems.contains(cause), "problems={problems}");
+    }
+}
