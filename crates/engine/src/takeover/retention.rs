@@ -33,6 +33,11 @@ pub(super) async fn run_retention(recoverer: Arc<Recoverer>) {
                 && elapsed < retention
             {
                 let measured = recoverer.environment.get_boot_time().saturating_sub(observed_at);
+                if measured < MIN_STEP {
+                    // Markers count whole seconds.
+                    observations.insert(log_id, (elapsed, observed_at));
+                    continue;
+                }
                 elapsed += Duration::from_secs(measured.as_secs());
                 recoverer.slots.create_retention_marker(log_id, elapsed).await;
             }
