@@ -264,7 +264,7 @@ async fn finds_members_whose_addresses_were_exchanged() {
             connection.set_interceptor(move |_| Some(fault.clone()));
         }
         let wake = timeout(Duration::from_secs(5), start_forced_wake(&scenario.peer, "disk"));
-        scenario.image.assert_equal(&*wake.await.expect("the takeover waits")).await;
+        scenario.image.assert_equal(&wake.await.expect("the takeover waits")).await;
     }
 }
 
@@ -294,7 +294,7 @@ async fn finds_members_at_the_addresses_in_the_settings_of_the_recoverer() {
         recoverer.server_connections.0[index + 3].set_interceptor(move |_| Some(fault.clone()));
     }
     let wake = timeout(Duration::from_secs(5), start_forced_wake(&recoverer, "disk"));
-    scenario.image.assert_equal(&*wake.await.expect("the takeover waits")).await;
+    scenario.image.assert_equal(&wake.await.expect("the takeover waits")).await;
 }
 
 #[tokio::test(start_paused = true)]
