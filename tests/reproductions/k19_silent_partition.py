@@ -4,6 +4,8 @@ Either the shard has the host's log descriptor, or its silence uses up the host'
 default --put-budget, so the second case has a larger one. --control has neither the descriptor nor that budget.
 """
 
+# requires: seconds=130 cores=2
+
 import os
 import signal
 import time
