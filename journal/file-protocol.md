@@ -60,7 +60,7 @@ lease ends, and the file waits 10 minutes for a server. A refusal removes the fi
 
 - **The number of opens must survive,** or a `sleep` after a crash would succeed under a running VMM. It is in a memfd that the service also holds.
 - **`OPEN` and `RELEASE` are not idempotent.** One lock covers their count and their reply, so at most one is counted and unanswered. The memfd
-  has that request's id beside the count, in the same write.
+  has that request's id beside the count, in the same write. One id was not enough ([K555](bugs/k555-crash-miscounts-opens.md)).
 - **Before Linux 6.9,** a request that a dead server has read can only be aborted. The memfd says whether `FUSE_INIT` offered resending, and whether a server
   was running. With only the second, the service drops the connection at once. Copying each request to shared memory first would work on any
   kernel, but was not tried.
@@ -68,7 +68,7 @@ lease ends, and the file waits 10 minutes for a server. A refusal removes the fi
 - **A restarted service has no connections.** Each server notices the end of its lease, and passes its connection again. Otherwise installing a new
   release would silently have ended the protection of every running guest.
 - **A kill can fail the one request whose data the kernel is copying,** if that takes a page fault: `get_user_pages` gives up in a dying process. We found this by
-  reading, and made the request buffer resident.
+  reading, and made the request buffer resident. That missed replies and forks ([K556](bugs/k556-crash-fails-file-request.md)).
 
 ### A library or not
 

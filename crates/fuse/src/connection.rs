@@ -1,7 +1,8 @@
 //! The server's end of `/dev/fuse`.
 
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -10,6 +11,7 @@ use tokio::io::Interest;
 use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
 use wakedisk_export::SharedFd;
 
+use crate::buffers::{RequestBuffer, with_message_buffer};
 use crate::protocol::{
     FUSE_NOTIFY_INVAL_INODE, FUSE_NOTIFY_RESEND, FUSE_NOTIFY_STORE, encode_attribute_invalidation, encode_header,
     encode_size_extension,
@@ -44,7 +46,8 @@ impl Connection {
     }
 
     /// Reads one request. Fails with `ENODEV` once the file is unmounted and closed, or the connection is aborted.
-    pub fn read_request<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    pub fn read_request<'a>(&self, buffer: &'a mut RequestBuffer) -> io::Result<&'a [u8]> {
+        let buffer = buffer.populate_pages();
         let length = rustix::io::retry_on_intr(|| rustix::io::read(self.0.get_ref(), &mut *buffer))?;
         Ok(&buffer[..length])
     }
@@ -55,9 +58,17 @@ impl Connection {
         self.send_message(unique, status, body);
     }
 
+    /// Changes no byte of the file, so it may be late or repeated.
     pub fn announce_size(&self, size: u64) {
-        // A loop device, and an asynchronous read, use the kernel's copy of the size without revalidating it.
-        self.send_message(0, FUSE_NOTIFY_STORE, &encode_size_extension(size));
+        // A loop device, and an asynchronous read, use the kernel's copy of the size without revalidating it. Only a store
+        // of data extends that, and a mapping may have the last page. The kernel sets the size before it copies the data,
+        // so the one byte is at an invalid address, and the call fails with `EFAULT`.
+        let body = encode_size_extension(size);
+        let header = encode_header(0, FUSE_NOTIFY_STORE, body.len() + 1);
+        let parts = [(header.as_ptr(), header.len()), (body.as_ptr(), body.len()), (std::ptr::null(), 1)]
+            .map(|(address, iov_len)| libc::iovec { iov_base: address.cast_mut().cast(), iov_len });
+        // SAFETY: `parts` has 3 elements, and the kernel only reads from their addresses, which it validates.
+        unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), 3) };
         self.send_message(0, FUSE_NOTIFY_INVAL_INODE, &encode_attribute_invalidation());
     }
 
@@ -68,7 +79,7 @@ impl Connection {
 
     fn send_message(&self, unique: u64, status: i32, body: &[u8]) {
         let header = encode_header(unique, status, body.len());
-        match rustix::io::writev(self.0.get_ref(), &[IoSlice::new(&header), IoSlice::new(body)]) {
+        match with_message_buffer(&header, body, |message| rustix::io::write(self.0.get_ref(), message)) {
             // The connection has ended, or the buffer of the requesting process is not mapped.
             Ok(_) | Err(Errno::NOENT | Errno::NODEV | Errno::FAULT) => {}
             Err(error) => tracing::warn!(unique, status, %error, "the kernel refused a FUSE message"),

@@ -79,17 +79,22 @@ impl DeviceFile {
         Request { unique, operation }: Request,
         send_reply: impl FnOnce(Result<&[u8], Errno>),
     ) -> Option<PendingRequest> {
-        let _guard = matches!(operation, Operation::Open | Operation::Release).then(|| self.count_lock.lock());
+        let _guard = matches!(operation, Operation::Open { .. } | Operation::Release).then(|| self.count_lock.lock());
         let result = match operation {
             Operation::Read { offset, length } => return self.start_read(offset, length, send_reply),
             Operation::Write { offset, data, is_sync } => return self.start_write(offset, data, is_sync, send_reply),
             // After one reply of `ENOSYS`, the kernel would report every `fsync` as successful.
             Operation::Sync => return self.defer(0, async |device| device.flush().await.map(|()| Bytes::new())),
-            Operation::Allocate { offset, length, mode } => match self.get_zeroed_length(offset, length, mode) {
+            Operation::Allocate { offset, length, mode, is_sync } => match self.get_zeroed_length(offset, length, mode)
+            {
                 Ok(0) => Ok(Vec::new()),
                 Ok(length) => {
                     return self.defer(0, async move |device| {
-                        device.write_zeroes(offset, length).await.map(|()| Bytes::new())
+                        device.write_zeroes(offset, length).await?;
+                        if is_sync {
+                            device.flush().await?;
+                        }
+                        Ok(Bytes::new())
                     });
                 }
                 Err(error) => Err(error),
@@ -103,7 +108,7 @@ impl DeviceFile {
             Operation::GetAttributes => Ok(encode_attributes(self.device.size(), self.options.owner)),
             Operation::SetAttributes(changes) => self.check_attribute_changes(&changes),
             Operation::GetFilesystemStatus => Ok(encode_filesystem_status()),
-            Operation::Open => self.change_open_count(unique, 1).map(|()| encode_open_reply()),
+            Operation::Open { is_sync } => self.change_open_count(unique, 1).map(|()| encode_open_reply(is_sync)),
             Operation::Release => self.change_open_count(unique, -1).map(|()| Vec::new()),
             Operation::Ignored => return None,
             Operation::Unsupported => Err(Errno::NOSYS),
@@ -119,9 +124,8 @@ impl DeviceFile {
         let open_count = self.update_status(|Status { state, are_opens_refused }| {
             if *are_opens_refused && difference > 0 {
                 return Err(Errno::BUSY);
-            } else if std::mem::replace(&mut state.last_counted_request, request) != request {
-                state.open_count = state.open_count.saturating_add_signed(difference);
             }
+            state.count_request(request, difference);
             Ok(state.open_count)
         })?;
         match (open_count, difference) {
@@ -231,17 +235,24 @@ fn get_error_number(error: BlockError) -> Errno {
 }
 
 #[test]
-fn counts_a_resent_open_or_release_once() {
+fn counts_a_resent_open_or_release_once_in_any_order() {
+    const OPEN: fn() -> Operation<'static> = || Operation::Open { is_sync: false };
     let (state_file, device) = (StateFile::create().unwrap(), Arc::new(wakedisk_block::MemoryDevice::new(4096)));
     let options = FileOptions { owner: Owner { user_id: 0, group_id: 0 }, is_mappable: false };
+    // Each server crashes between the count of its request and the reply.
     for (unique, operation, expected_count) in [
-        (2, Operation::Open, 1),
-        (2 | FUSE_UNIQUE_RESEND, Operation::Open, 1),
-        (4 | FUSE_UNIQUE_RESEND, Operation::Open, 2),
+        (2, OPEN(), 1),
+        (2 | FUSE_UNIQUE_RESEND, OPEN(), 1),
+        (4 | FUSE_UNIQUE_RESEND, OPEN(), 2),
         (6, Operation::Release, 1),
         (6 | FUSE_UNIQUE_RESEND, Operation::Release, 1),
+        (8 | FUSE_UNIQUE_RESEND, OPEN(), 2),
+        (6 | FUSE_UNIQUE_RESEND, Operation::Release, 2),
+        (2 | FUSE_UNIQUE_RESEND, OPEN(), 2),
+        (8 | FUSE_UNIQUE_RESEND, OPEN(), 2),
     ] {
         let file = DeviceFile::new(device.clone(), options, state_file.clone()).unwrap();
+        file.update_status(|status| status.state.record_new_server());
         file.start_operation(Request { unique, operation }, |result| assert!(result.is_ok()));
         assert_eq!(state_file.read_state().unwrap().open_count, expected_count, "unique={unique:#x}");
     }
@@ -258,7 +269,7 @@ fn counts_no_other_open_before_the_reply_to_the_last() {
                 std::thread::yield_now();
                 assert_eq!(state_file.read_state().unwrap().last_counted_request, unique);
             };
-            file.start_operation(Request { unique, operation: Operation::Open }, send_reply);
+            file.start_operation(Request { unique, operation: Operation::Open { is_sync: false } }, send_reply);
         }
     };
     std::thread::scope(|scope| (0..4).for_each(|index| _ = scope.spawn(move || send_opens(index))));

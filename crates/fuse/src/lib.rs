@@ -3,6 +3,7 @@
 //! The file has direct I/O, so the kernel completes no write before the device has. The [`Server`] needs no privilege:
 //! a separate process, the mount service, mounts the file and holds its connection for the next server.
 
+mod buffers;
 mod connection;
 mod file;
 mod mount;

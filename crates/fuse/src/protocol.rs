@@ -59,6 +59,10 @@ const FATTR_UID: u32 = 1 << 1;
 const FATTR_GID: u32 = 1 << 2;
 const FATTR_SIZE: u32 = 1 << 3;
 
+/// The handle of an open file description without `O_DSYNC`. Release 0.5.0 gave every description the handle 0.
+const ASYNC_HANDLE: u64 = 1;
+const SYNC_HANDLE: u64 = 2;
+
 const IN_HEADER_SIZE: usize = 40;
 const OUT_HEADER_SIZE: usize = 16;
 
@@ -78,7 +82,9 @@ pub enum Operation<'a> {
     GetAttributes,
     SetAttributes(AttributeChanges),
     GetFilesystemStatus,
-    Open,
+    Open {
+        is_sync: bool,
+    },
     Release,
     Read {
         offset: u64,
@@ -91,10 +97,12 @@ pub enum Operation<'a> {
         is_sync: bool,
     },
     Sync,
+    /// The request has no open flags, so `is_sync` comes from its handle, and is true if they are unknown.
     Allocate {
         offset: u64,
         length: u64,
         mode: FallocateFlags,
+        is_sync: bool,
     },
     /// Takes no reply. That includes an interrupt, since a VMM would pass `EINTR` to its guest as an I/O error.
     Ignored,
@@ -130,7 +138,7 @@ fn decode_operation(opcode: u32, mut body: &[u8]) -> Result<Operation<'_>, TryGe
         FUSE_GETATTR => Operation::GetAttributes,
         FUSE_SETATTR => Operation::SetAttributes(decode_attribute_changes(body)?),
         FUSE_STATFS => Operation::GetFilesystemStatus,
-        FUSE_OPEN => Operation::Open,
+        FUSE_OPEN => Operation::Open { is_sync: has_sync_flag(body.try_get_u32_ne()?) },
         FUSE_RELEASE => Operation::Release,
         FUSE_READ => {
             let _handle = body.try_get_u64_ne()?;
@@ -140,21 +148,25 @@ fn decode_operation(opcode: u32, mut body: &[u8]) -> Result<Operation<'_>, TryGe
             let (_handle, offset, length) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?, body.try_get_u32_ne()?);
             let (_write_flags, _lock_owner) = (body.try_get_u32_ne()?, body.try_get_u64_ne()?);
             let (open_flags, _padding) = (body.try_get_u32_ne()?, body.try_get_u32_ne()?);
-            // `O_SYNC` includes the bit of `O_DSYNC`.
-            let is_sync = open_flags & OFlags::SYNC.bits() != 0;
             match body.get(..length as usize) {
-                Some(data) => Operation::Write { offset, data, is_sync },
+                Some(data) => Operation::Write { offset, data, is_sync: has_sync_flag(open_flags) },
                 None => Operation::Malformed,
             }
         }
         FUSE_FSYNC => Operation::Sync,
         FUSE_FALLOCATE => {
-            let (_handle, offset, length) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?, body.try_get_u64_ne()?);
-            Operation::Allocate { offset, length, mode: FallocateFlags::from_bits_retain(body.try_get_u32_ne()?) }
+            let (handle, offset, length) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?, body.try_get_u64_ne()?);
+            let mode = FallocateFlags::from_bits_retain(body.try_get_u32_ne()?);
+            Operation::Allocate { offset, length, mode, is_sync: handle != ASYNC_HANDLE }
         }
         FUSE_FORGET | FUSE_BATCH_FORGET | FUSE_INTERRUPT => Operation::Ignored,
         _ => Operation::Unsupported,
     })
+}
+
+/// `O_SYNC` includes the bit of `O_DSYNC`. `fcntl` changes neither.
+fn has_sync_flag(open_flags: u32) -> bool {
+    open_flags & OFlags::SYNC.bits() != 0
 }
 
 /// Decodes `fuse_setattr_in`.
@@ -226,8 +238,9 @@ pub fn encode_filesystem_status() -> Vec<u8> {
 }
 
 /// Encodes `fuse_open_out`. With these flags no write completes in the page cache, and `close` waits for no reply.
-pub fn encode_open_reply() -> Vec<u8> {
-    let mut output = vec![0; 8];
+pub fn encode_open_reply(is_sync: bool) -> Vec<u8> {
+    let mut output = Vec::new();
+    output.put_u64_ne(if is_sync { SYNC_HANDLE } else { ASYNC_HANDLE });
     output.put_u32_ne(FOPEN_DIRECT_IO | FOPEN_NOFLUSH | FOPEN_PARALLEL_DIRECT_WRITES);
     output.put_u32_ne(0);
     output
@@ -240,15 +253,14 @@ pub fn encode_write_reply(length: usize) -> [u8; 8] {
     output
 }
 
-/// Encodes a `fuse_notify_store_out` that extends the kernel's copy of the size to `size`, which is a multiple of 512.
-/// That takes at least one byte of data. Since it does not start a page, the kernel never takes that page for valid.
+/// Encodes a `fuse_notify_store_out` for the last of `size` bytes, without that byte.
 pub fn encode_size_extension(size: u64) -> Vec<u8> {
     let mut output = Vec::new();
     output.put_u64_ne(ROOT_NODE_ID);
     output.put_u64_ne(size.saturating_sub(1));
     output.put_u32_ne(1);
-    // The padding, and the byte.
-    output.put_bytes(0, 5);
+    // The padding.
+    output.put_u32_ne(0);
     output
 }
 

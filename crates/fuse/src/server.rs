@@ -1,6 +1,5 @@
 //! The server of one file. One task receives, executes and answers its requests, and a second reader joins it during a backlog.
 
-use std::cell::RefCell;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -18,21 +17,17 @@ use tokio_util::task::TaskTracker;
 use wakedisk_block::BlockDevice;
 use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, SharedFd, spawn_task};
 
+use crate::buffers::with_request_buffer;
 use crate::connection::Connection;
 use crate::file::{DeviceFile, FileOptions, PendingRequest, Status};
 use crate::mount::{HeldFile, MountClient};
-use crate::protocol::{MAX_IN_FLIGHT_COUNT, MAX_REQUEST_SIZE, MAX_TRANSFER_SIZE, decode_request};
+use crate::protocol::{MAX_IN_FLIGHT_COUNT, MAX_TRANSFER_SIZE, decode_request};
 
 /// After this many requests the task yields to the other connections of its thread.
 const MAX_REQUESTS_PER_POLL: usize = 128;
 /// After this many requests without a pause, a second reader starts. See `journal/file-protocol.md`.
 const BACKLOG_REQUEST_COUNT: usize = 8;
 const LEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-thread_local! {
-    /// Not zeros, so that its pages are resident: a page fault in a process that is being killed fails the request.
-    static REQUEST_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![1; MAX_REQUEST_SIZE]);
-}
 
 /// A mounted file that no [`Server`] serves. Its requests wait in the kernel until one continues it, in any process.
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,7 +70,7 @@ impl Server {
         let file = Arc::new(DeviceFile::new(device, options, session.file.state.clone())?);
         let previous = file.update_status(|status| {
             let previous = status.state;
-            status.state.has_server = true;
+            status.state.record_new_server();
             if previous.announced_size == 0 {
                 status.state.announced_size = file.device.size();
             }
@@ -122,7 +117,7 @@ impl Server {
     /// Makes the kernel use the device's current size.
     pub fn announce_size(&self) {
         let size = self.file.device.size();
-        // The announcement writes to the last page, which a mapping can have in the page cache unless it is new.
+        // The announcement waits for a read of the last page.
         if let Some(connection) = self.connection.upgrade()
             && size != self.file.status.borrow().state.announced_size
         {
@@ -288,7 +283,7 @@ fn answer_requests(
     file: &DeviceFile,
     indices: &mut impl Iterator<Item = usize>,
 ) -> io::Result<Option<(u64, PendingRequest)>> {
-    REQUEST_BUFFER.with_borrow_mut(|buffer| {
+    with_request_buffer(|buffer| {
         for _ in indices {
             let request = decode_request(connection.read_request(buffer)?).ok_or(io::ErrorKind::InvalidData)?;
             let unique = request.unique;

@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags};
 use wakedisk_block::{BlockDevice, BlockError, FaultyDevice, MemoryDevice};
 
@@ -50,6 +50,57 @@ fn every_kind_of_sync_flushes_the_device() {
         let file = File::options().write(true).custom_flags(flags).open(&fixture.path).unwrap();
         file.write_all_at(&[2; 4096], 0).unwrap();
         assert_eq!(device.flush_count(), expected_count);
+    }
+}
+
+#[test]
+fn discard_flushes_the_device_only_through_a_synchronous_descriptor() {
+    let (fixture, device) = (Fixture::start(), Arc::new(MemoryDevice::new(SIZE)));
+    let _guards = fixture.serve_device(&device);
+    for mode in [FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, FallocateFlags::ZERO_RANGE] {
+        for flags in [0, libc::O_DSYNC, libc::O_SYNC] {
+            let (file, initial_count) =
+                (File::options().write(true).custom_flags(flags).open(&fixture.path).unwrap(), device.flush_count());
+            fallocate(&file, mode, 0, 4096).unwrap();
+            assert_eq!(device.flush_count() > initial_count, flags != 0, "mode={mode:?} flags={flags:#x}");
+        }
+    }
+}
+
+#[test]
+fn late_announcement_of_the_size_changes_no_mapped_byte() {
+    let fixture = Fixture::start();
+    let (server, file) = fixture.serve_device(&Arc::new(MemoryDevice::new(SIZE)));
+    let start_server = |previous: wakedisk_fuse::Server, device| {
+        fixture.start_server(fixture.runtime.block_on(previous.detach()).unwrap(), device)
+    };
+    let device = Arc::new(MemoryDevice::new(2 * SIZE));
+    fixture.runtime.block_on(device.write(2 * SIZE - 1, vec![0xab].into())).unwrap();
+    let server = start_server(server, device.clone());
+    let status = statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
+    assert_eq!(status.stx_size, 2 * SIZE, "the kernel's copy of the size is outdated");
+    // SAFETY: nothing changes the file.
+    let mapping = unsafe { memmap2::MmapOptions::new().offset(2 * SIZE - 4096).len(4096).map_copy(&file) }.unwrap();
+    assert_eq!(mapping[4095], 0xab);
+    // The smaller device makes the recorded size differ, as after a resize that was not announced.
+    let _server = start_server(start_server(server, Arc::new(MemoryDevice::new(SIZE))), device);
+    assert_eq!(*std::hint::black_box(&mapping[4095]), 0xab);
+}
+
+#[test]
+fn sendfile_and_a_new_mapping_see_every_completed_write_and_discard() {
+    let (fixture, device) = (Fixture::start(), Arc::new(MemoryDevice::new(SIZE)));
+    let (_server, file) = fixture.serve_device(&device);
+    for value in [1, 2, 0, 3] {
+        match value {
+            0 => fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 4096).unwrap(),
+            _ => file.write_all_at(&[value; 4096], 0).unwrap(),
+        }
+        let copy = tempfile::tempfile().unwrap();
+        rustix::fs::sendfile(&copy, &file, Some(&mut 0), 4096).unwrap();
+        assert_eq!(read_file(&copy, 0, 4096), [value; 4096]);
+        // SAFETY: nothing changes the file while it is mapped.
+        assert_eq!(unsafe { memmap2::MmapOptions::new().len(4096).map_copy(&file) }.unwrap()[..], [value; 4096]);
     }
 }
 

@@ -1,7 +1,7 @@
 //! An open file while the daemon or its mount service is replaced, stopped or killed.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rustix::process::{Pid, Signal, kill_process};
 use wakedisk_dev_cluster::Host;
@@ -67,28 +67,40 @@ async fn open_file_continues_through_upgrades_and_restarts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn requests_and_page_faults_continue_through_kills() {
+    // A page fault that waits for the daemon can block a fork of its process, and so the daemon's restart.
+    const MAPPING_PROGRAM: &str = "
+import itertools, mmap, os, select, sys
+for value in itertools.cycle(range(1, 256)):
+    descriptor, data = os.open(sys.argv[1], os.O_RDWR), bytes([value]) * 8192
+    assert os.pwrite(descriptor, data, 1 << 20) == 8192 and os.pread(descriptor, 8192, 1 << 20) == data
+    with mmap.mmap(descriptor, 1, access=mmap.ACCESS_COPY, offset=1 << 20) as memory:
+        assert memory[0] == value
+    os.close(descriptor)
+    if select.select([0], [], [], 0)[0]:
+        break
+";
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, request) = (fixture.get_host(0), WakeRequest { mappable: true, ..build_request(true) });
     let awake_file = AwakeFile::wake(&fixture, 0, "disk", &request).await;
     let (file, is_stopped) = (awake_file.write_unflushed(), AtomicBool::new(false));
     let runtime = tokio::runtime::Handle::current();
+    let mut command = Command::new("python3");
+    command.args(["-c", MAPPING_PROGRAM]).arg(&awake_file.path).stdin(std::process::Stdio::piped());
+    let mut mapping_process = command.spawn().unwrap();
+    wait_until("the first write of the mapping process", async || read_data(&file, 1 << 20)[0] != 0).await;
     let run_program = |index: u64| {
         let offset = (index + 1) << 20;
         for value in (1..=u8::MAX).cycle().take_while(|_| !is_stopped.load(Relaxed)) {
             let file = awake_file.open();
             file.write_all_at(&[value; DATA.len()], offset).unwrap();
             assert_eq!(read_data(&file, offset), [value; DATA.len()]);
-            if index == 0 {
-                // SAFETY: only this thread writes to the range, and not while it is mapped.
-                let memory = unsafe { memmap2::MmapOptions::new().offset(offset).len(1).map_copy(&file) };
-                assert_eq!(memory.unwrap()[0], value);
-            } else if index == 1 && value == 1 {
+            if index == 1 && value == 1 {
                 file.sync_data().unwrap();
             }
         }
     };
     std::thread::scope(|scope| {
-        (0..4).for_each(|index| drop(scope.spawn(move || run_program(index))));
+        (1..4).for_each(|index| drop(scope.spawn(move || run_program(index))));
         let kill_repeatedly = scope.spawn(|| {
             runtime.block_on(async {
                 for round in 0..10 {
@@ -104,10 +116,49 @@ async fn requests_and_page_faults_continue_through_kills() {
         is_stopped.store(true, Relaxed);
         result.unwrap();
     });
+    // This closes its standard input.
+    assert!(mapping_process.wait().unwrap().success());
     assert_eq!(host.client().sleep_disk("disk").await.unwrap_err().kind, ErrorKind::Busy);
     drop(file);
     host.client().sleep_disk("disk").await.unwrap();
     assert!(awake_file.is_removed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_reads_of_holes_continue_through_kills() {
+    const READ_SIZE: usize = 1 << 20;
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, awake_file) = (fixture.get_host(0), AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await);
+    let (file, is_stopped, read_count) = (awake_file.open(), AtomicBool::new(false), AtomicU64::new(0));
+    let runtime = tokio::runtime::Handle::current();
+    // Each burst makes the daemon allocate pages that it has never touched.
+    let read_holes = || {
+        let (mut buffer, mut errors) = (vec![0; READ_SIZE], Vec::new());
+        while !is_stopped.load(Relaxed) {
+            errors.extend(file.read_exact_at(&mut buffer, 0).err());
+            read_count.fetch_add(1, Relaxed);
+        }
+        errors
+    };
+    let kill_repeatedly = || {
+        for _ in 0..25 {
+            host.kill();
+            let (initial_count, start_time) = (read_count.load(Relaxed), std::time::Instant::now());
+            runtime.block_on(host.restart()).unwrap();
+            while read_count.load(Relaxed) < initial_count + 16 {
+                assert!(start_time.elapsed().as_secs() < 120, "the reads do not continue");
+                std::thread::yield_now();
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        let readers = Vec::from_iter((0..8).map(|_| scope.spawn(read_holes)));
+        let result = scope.spawn(kill_repeatedly).join();
+        is_stopped.store(true, Relaxed);
+        result.unwrap();
+        let errors = Vec::from_iter(readers.into_iter().flat_map(|reader| reader.join().unwrap()));
+        assert!(errors.is_empty(), "errors={errors:?}");
+    });
 }
 
 #[tokio::test]
