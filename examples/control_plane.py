@@ -9,7 +9,8 @@
 It stores no state: a label marks the fleet's disks, and each disk records why it was
 released. Every step can be repeated, so the process may be killed at any time.
 Each wake and deletion names the disk's `version`, and each sleep its attachment, so a
-request that the network delays cannot affect a later guest or a later disk.
+request that the network delays cannot affect a later guest or a later disk. A label
+marks an idle attachment before its guest is stopped, and no guest is left running on it.
 `--vmm PROGRAM` is run as `PROGRAM start|stop DISK`, with the API's description of the
 disk on standard input. Both actions must be idempotent. After a takeover, `stop` is
 for the guest on `last_holder.host`, and may fail, because that machine may be dead.
@@ -38,6 +39,8 @@ CONNECTION_TYPES = {
     "http": http.client.HTTPConnection,
     "https": http.client.HTTPSConnection,
 }
+# Its value is the last attachment that was found idle.
+IDLE_LABEL = "idle-attachment"
 # Another host may succeed after these errors.
 RETRYABLE_KINDS = {"host_unreachable", "host_unavailable", "timeout"}
 
@@ -123,6 +126,13 @@ def quote(name: str) -> str:
     return urllib.parse.quote(name, safe="")
 
 
+def get_attachment_id(status: Json) -> str | None:
+    """Returns the attachment whose guest may be running, if that is known."""
+    if status["state"] == "suspended":
+        return (status["last_holder"] or {}).get("attachment")
+    return (status["export"] or {}).get("attachment")
+
+
 def log_event(event: str, disk: str, **fields: object) -> None:
     sys.stdout.write(json.dumps({"event": event, "disk": disk, **fields}) + "\n")
     sys.stdout.flush()
@@ -143,9 +153,9 @@ class Fleet:
             command, text = [self.vmm, action, disk], json.dumps(description)
             subprocess.run(command, input=text, text=True, check=True, timeout=timeout)
 
-    def stop_fenced_guest(self, status: Json) -> None:
-        """Stops the guest of the last holder in `status`, if that was taken over."""
-        if (status["last_holder"] or {}).get("reason") != "takeover":
+    def stop_previous_guest(self, status: Json) -> None:
+        """Stops the guest of the last holder in `status`, whose attachment has ended."""
+        if status["last_holder"] is None:
             return
         self.starts.pop(status["name"], None)
         try:
@@ -160,7 +170,25 @@ class Fleet:
         path = f"/v1/disks/{quote(disk)}/snapshots/{quote(snapshot)}/forks"
         body = {"name": name, "labels": {"fleet": self.name}}
         self.api.send_request("POST", path, body)
-        repeat_on_change(lambda: self.wake_agent(name, "started"))
+        repeat_on_change(lambda: self.start_guest(name))
+
+    def start_guest(self, name: str) -> None:
+        path = f"/v1/disks/{quote(name)}"
+        attachment_id = self.wake_agent(name, "started")
+        # Unless the label exists by now, a `stop` precedes any sleep of the attachment.
+        if (
+            self.api.send_request("GET", path)["labels"].get(IDLE_LABEL)
+            == attachment_id
+        ):
+            raise ApiError("precondition_failed", f"disk {name} is going to sleep")
+
+    def finish_idle_sleep(self, status: Json, attachment_id: str) -> None:
+        name = status["name"]
+        self.starts.pop(name, None)
+        self.run_vmm("stop", name, status)
+        path = f"/v1/disks/{quote(name)}/sleep?attachment={attachment_id}"
+        disk = self.api.send_request("POST", path)
+        log_event("slept", name, content_version=disk["content_version"])
 
     def remove_agent(self, name: str) -> None:
         """Stops the guest of `name`, and deletes its disk, which can be undeleted."""
@@ -178,43 +206,56 @@ class Fleet:
                 raise
         log_event("removed", name)
 
-    def wake_agent(self, name: str, event: str, known_id: str | None = None) -> None:
-        """Wakes `name` unless it is awake. Logs `event` unless it has `known_id`."""
+    def wake_agent(self, name: str, event: str, known_id: str | None = None) -> str:
+        """Wakes `name` unless it is awake, and returns the id of its attachment.
+
+        Logs `event` unless that is `known_id`.
+        """
         path = f"/v1/disks/{quote(name)}"
         previous = self.api.send_request("GET", path)
+        previous_id = get_attachment_id(previous)
+        if previous_id is not None and previous_id == previous["labels"].get(
+            IDLE_LABEL
+        ):
+            # A wake would return this attachment, whose sleep may still arrive.
+            self.finish_idle_sleep(previous, previous_id)
+            previous = self.api.send_request("GET", path)
         if previous["state"] == "asleep":
-            # A guest can outlive its host process, and `start` would have no effect.
-            self.stop_fenced_guest(previous)
+            # A guest can outlive its attachment, and `start` would have no effect.
+            self.stop_previous_guest(previous)
         body, version = {"on": "auto"}, previous["version"]
         attachment = self.api.send_request("POST", f"{path}/wake", body, version)
-        if previous["state"] != "asleep" and attachment["id"] != known_id:
-            # The wake may have waited for a takeover.
+        is_continued = attachment["id"] == get_attachment_id(previous)
+        if previous["state"] != "asleep" and not is_continued:
+            # The wake may have waited for a takeover, or have ended a suspension.
             status = self.api.send_request("GET", path)
-            if status["last_holder"] != previous["last_holder"]:
-                self.stop_fenced_guest(status)
+            has_changed = status["last_holder"] != previous["last_holder"]
+            if has_changed or previous["state"] == "suspended":
+                self.stop_previous_guest(status)
         self.run_vmm("start", name, attachment)
         self.starts[name] = (attachment["id"], time.monotonic())
         if attachment["id"] != known_id:
             log_event(event, name, host=attachment["host"], uri=attachment["uri"])
+        return attachment["id"]
 
     def reconcile_awake_disk(self, name: str, idle_seconds: int) -> None:
-        status = self.api.send_request("GET", f"/v1/disks/{quote(name)}")
+        path = f"/v1/disks/{quote(name)}"
+        status = self.api.send_request("GET", path)
         export = status["export"]
         # Without an export, the holder did not answer. A stalled guest is not idle.
         if export is None or status["stall_reason"] is not None:
             return
         started_id, start_time = self.starts.get(name, (None, 0.0))
         running_seconds = time.monotonic() - start_time
-        if started_id != export["attachment"]:
+        if status["labels"].get(IDLE_LABEL) == export["attachment"]:
+            self.finish_idle_sleep(status, export["attachment"])
+        elif started_id != export["attachment"]:
             # Whoever woke the disk may have failed before it started the guest.
             self.wake_agent(name, "recovered", export["attachment"])
         elif min(export["activity"]["idle_seconds"], running_seconds) >= idle_seconds:
-            del self.starts[name]
-            self.run_vmm("stop", name, status)
-            # With the attachment's id, a guest that was started since is left alone.
-            path = f"/v1/disks/{quote(name)}/sleep?attachment={export['attachment']}"
-            disk = self.api.send_request("POST", path)
-            log_event("slept", name, content_version=disk["content_version"])
+            body = {"labels": {IDLE_LABEL: export["attachment"]}}
+            self.api.send_request("PATCH", f"{path}/labels", body)
+            self.finish_idle_sleep(status, export["attachment"])
 
     def reconcile_disk(self, disk: Json, idle_seconds: int) -> None:
         last_holder = disk["last_holder"] or {}

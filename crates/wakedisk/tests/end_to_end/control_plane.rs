@@ -230,3 +230,52 @@ async fn example_starts_and_removes_an_agent_behind_a_round_robin_load_balancer(
     }
     assert_eq!(run_json(&fixture, 0, "list-deleted").to_string().matches("agent-1").count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn example_never_leaves_a_started_guest_on_an_attachment_that_ends() {
+    let fixture = start_with_scoped_tokens().await;
+    run_json(&fixture, 0, "create base --size 1G");
+    run_json(&fixture, 0, "snapshot create base@v1");
+    let (directory, client) = (fixture.cluster.directory(), fixture.get_host(0).client().clone());
+    let (vmm, guest_path, hold_path) = (directory.join("vmm"), directory.join("vmm.guest"), directory.join("vmm.hold"));
+    // With `HOLD`, `stop` returns only once `vmm.hold` is gone, which delays the sleep that follows it.
+    let script = r#"#!/bin/sh
+        if [ "$1" = start ]; then [ -e "$0.guest" ] || cat >"$0.guest"; exit; fi
+        rm -f "$0.guest"
+        if [ -n "$HOLD" ]; then touch "$0.hold"; while [ -e "$0.hold" ]; do sleep 0.05; done; fi"#;
+    fs::write(&vmm, script).unwrap();
+    fs::set_permissions(&vmm, fs::Permissions::from_mode(0o755)).unwrap();
+    let build_command = |args: &[&str]| {
+        let mut command = Command::new("python3");
+        command.args([EXAMPLE, "--api", client.api_url(), "--vmm"]).arg(&vmm).args(args).env(TOKEN_VARIABLE, "tenant");
+        command
+    };
+    let start_agent = || read_stdout(&mut build_command(&["start", "agent-1", "--base=base@v1"]));
+    let assert_guest_is_attached = async || {
+        let guest: Value = serde_json::from_slice(&fs::read(&guest_path).unwrap()).unwrap();
+        let export = client.get_disk_status("agent-1").await.unwrap().export;
+        assert_eq!(export.map(|export| export.attachment).as_deref(), guest["id"].as_str());
+    };
+    start_agent();
+    let mut command = build_command(&["supervise", "--interval-seconds=0.2", "--idle-seconds=1"]);
+    command.env("HOLD", "1");
+    let log_path = directory.join("supervisor.log");
+    let supervisor = Process::spawn("supervisor", command, &log_path).unwrap();
+    wait_until("the stop of the idle guest", async || hold_path.exists()).await;
+    start_agent();
+    // The new guest is not idle.
+    let guest: Value = serde_json::from_slice(&fs::read(&guest_path).unwrap()).unwrap();
+    let device = wakedisk_nbd::Client::connect(guest["uri"].as_str().unwrap()).await.unwrap();
+    fs::remove_file(&hold_path).unwrap();
+    wait_until("the delayed sleep", async || {
+        drop(device.read(0, 4096).await);
+        fs::read_to_string(&log_path).unwrap().contains("\"slept\"")
+    })
+    .await;
+    supervisor.kill();
+    assert_guest_is_attached().await;
+
+    client.sleep_disk("agent-1").await.unwrap();
+    start_agent();
+    assert_guest_is_attached().await;
+}
