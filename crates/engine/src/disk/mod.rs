@@ -106,6 +106,7 @@ pub struct Disk {
     /// From the newest head that this host knows.
     details: Mutex<DiskDetails>,
     wake_nonce: u64,
+    /// Only [`Self::set_size`] changes it.
     size: AtomicU64,
     state: Mutex<State>,
     memory: Arc<MemoryAccount>,
@@ -117,7 +118,7 @@ pub struct Disk {
     /// Wakes the writes that wait for space in the journal.
     journal_progress: Notify,
     history_saved: Notify,
-    resized_elsewhere: Notify,
+    resized: Notify,
     /// See [`Self::begin_chain_compaction`].
     chain_compaction: Arc<tokio::sync::Mutex<()>>,
     /// Signals the change to [`Phase::Closed`].
@@ -179,7 +180,7 @@ impl Disk {
             generation_committed: Notify::new(),
             journal_progress: Notify::new(),
             history_saved: Notify::new(),
-            resized_elsewhere: Notify::new(),
+            resized: Notify::new(),
             chain_compaction: Arc::default(),
             closed: CancellationToken::new(),
             services,
@@ -329,9 +330,15 @@ impl Disk {
         self.get_close_error().to_string()
     }
 
-    /// Returns once a re-attachment has found that another host has resized the disk. Only one task may wait.
-    pub async fn wait_until_resized_elsewhere(&self) {
-        self.resized_elsewhere.notified().await;
+    /// Returns once the size has changed since the previous call returned. Only one task may wait.
+    pub async fn wait_until_resized(&self) {
+        self.resized.notified().await;
+    }
+
+    fn set_size(&self, size: u64) {
+        if self.size.swap(size, Relaxed) != size {
+            self.resized.notify_one();
+        }
     }
 
     pub(crate) fn is_closed(&self) -> bool {

@@ -10,7 +10,6 @@ use wakedisk_format::{
     Successor,
 };
 
-use super::head_check::is_interrupted_while_quiesced;
 pub(crate) use super::head_check::{check_transition, may_be_reattached};
 
 /// The random values that tell one opening of a disk from every other.
@@ -343,7 +342,8 @@ pub(crate) fn end_attachment(head: &mut Head) {
 /// The holder of an interrupted attachment may still re-attach the disk, and learns the size then. Any other guest that
 /// knows the previous size must not continue, as in rule `ReplaceAttachmentOnRestore`.
 pub(crate) fn grow_sleeping_disk(head: &mut Head, size: u64, replacement: Attachment) {
-    if size != head.size && !is_interrupted_while_quiesced(head) {
+    let may_continue = head.is_quiesced && find_interrupted_attachment(head).is_some();
+    if size != head.size && !may_continue {
         replace_attachment(head, replacement);
     }
     grow_disk(head, size);

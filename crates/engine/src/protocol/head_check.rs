@@ -11,11 +11,6 @@ pub(crate) fn may_be_reattached(head: &Head) -> bool {
     head.epoch > 0 && head.watermark.epoch <= head.epoch && head.attachment_id != 0.into()
 }
 
-/// Returns whether a takeover has released `head` with every write that its holder has completed.
-pub(super) fn is_interrupted_while_quiesced(head: &Head) -> bool {
-    head.is_quiesced && !head.is_resumable
-}
-
 pub(crate) fn check_transition(old: &Head, new: &Head) -> Result<(), Violation> {
     check_rule(new.swap_count == old.swap_count + 1, "UseUniqueSwapBodies")?;
     check_changes(old, new)?;
@@ -108,7 +103,9 @@ fn check_content(old: &Head, new: &Head) -> Result<(), Violation> {
     let is_reattachment = new.holder.is_some() && new.wake_nonce == old.wake_nonce;
     if old.holder.is_none() && !is_reattachment && (old.state, new.state) == (DiskState::Live, DiskState::Live) {
         check_rule(new.generation == old.generation, "only a restore changes the generation of a sleeping disk")?;
-        let may_grow = is_attachment_replaced || is_interrupted_while_quiesced(old);
+        // Only a holder that re-attaches the disk announces the size.
+        let is_announced = old.is_quiesced && new.is_quiesced && !new.is_resumable;
+        let may_grow = is_attachment_replaced || is_announced;
         check_rule(new.size == old.size || may_grow, "resizing a sleeping disk ends its attachment")?;
         check_rule(new.manifest == old.manifest || new.epoch > old.epoch, "IncrementEpochForMaintenance")?;
     }
@@ -200,6 +197,14 @@ mod tests {
         head.suspended_by = head.holder.clone();
         sleep_disk(head);
     };
+    const QUIESCED: Edit = |head| {
+        set_quiesced(head, true);
+        clear_recovered_holder(head);
+    };
+    const QUIESCED_AND_SLEPT: Edit = |head| {
+        set_quiesced(head, true);
+        sleep_disk(head);
+    };
     const RESTORE: Edit = |head| restore_snapshot(head, 1.into(), get_attachment(2));
     const RESUME: Edit = |head| resume_from_journal(head, get_holder(2), get_attachment(1), 2);
     const MAINTAINED: Edit = |head| {
@@ -235,6 +240,10 @@ mod tests {
             (sleep_disk, RESTORE),
             (sleep_disk, |head| grow_sleeping_disk(head, 2048, get_attachment(2))),
             (sleep_disk, delete_disk),
+            (RECOVERED, |head| grow_sleeping_disk(head, 2048, get_attachment(2))),
+            (QUIESCED, |head| grow_sleeping_disk(head, 2048, get_attachment(2))),
+            (QUIESCED, |head| grow_disk(head, 2048)),
+            (QUIESCED_AND_SLEPT, |head| grow_sleeping_disk(head, 2048, get_attachment(2))),
         ];
         for (index, (prepare, edit)) in cases.iter().enumerate() {
             assert_eq!(check_edit(*prepare, *edit), Ok(()), "index={index}");
@@ -310,6 +319,8 @@ mod tests {
             (sleep_disk, |head| publish_maintenance(head, get_manifest(6), 1), "ReplaceWakeNonceInMaintenance"),
             (sleep_disk, |head| head.manifest = get_manifest(6), "IncrementEpochForMaintenance"),
             (sleep_disk, |head| grow_disk(head, 2048), "resizing a sleeping disk ends its attachment"),
+            (RECOVERED, |head| grow_disk(head, 2048), "resizing a sleeping disk ends its attachment"),
+            (QUIESCED_AND_SLEPT, |head| grow_disk(head, 2048), "resizing a sleeping disk ends its attachment"),
             (sleep_disk, |head| restore_snapshot(head, 1.into(), get_attachment(1)), "ReplaceAttachmentOnRestore"),
             (sleep_disk, |head| head.suspended_by = Some(get_holder(1)), "only the holder suspends a disk"),
             (SUSPENDED, delete_disk, "a suspended disk is not deleted, restored or resized"),

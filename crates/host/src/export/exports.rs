@@ -286,7 +286,7 @@ impl Exports {
             biased;
             reason = export.disk().wait_until_closed() => reason,
             never = export.device.report_missing_flushes() => match never {},
-            never = export.announce_remote_resizes() => match never {},
+            never = export.announce_resizes() => match never {},
             never = self.sleep_when_revoked(&export) => match never {},
         };
         let is_current = self.remove_export(&export);

@@ -57,6 +57,8 @@ pub struct Export {
     description: Mutex<ExportDescription>,
     socket: Arc<dyn GuestSocket>,
     phase: Mutex<Phase>,
+    /// Locked during an announcement, so that a resize can wait for its own.
+    announced_size: Mutex<u64>,
 }
 
 impl Export {
@@ -72,9 +74,16 @@ impl Export {
             device.disk.keep_blocks_out_of_log();
             device.disk.extend_history();
         }
-        let device = Arc::new(device);
+        let (announced_size, device) = (device.size().into(), Arc::new(device));
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;
-        Ok(Self { device, options, description: description.into(), socket, phase: Mutex::new(Phase::Serving) })
+        Ok(Self {
+            device,
+            options,
+            description: description.into(),
+            socket,
+            phase: Mutex::new(Phase::Serving),
+            announced_size,
+        })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
@@ -135,14 +144,19 @@ impl Export {
         futures::join!(self.socket.detach(), async { drop(flush_guard) }).0
     }
 
+    /// Tells the guest the disk's size, unless it knows that.
     pub fn announce_size(&self) {
-        self.socket.announce_size();
+        let mut announced_size = self.announced_size.lock();
+        let size = self.device.size();
+        if std::mem::replace(&mut *announced_size, size) != size {
+            self.socket.announce_size();
+        }
     }
 
-    /// Tells the guest each size that the disk has got during an interruption of its attachment.
-    pub async fn announce_remote_resizes(&self) -> Infallible {
+    /// Tells the guest each new size, whichever host has resized the disk.
+    pub async fn announce_resizes(&self) -> Infallible {
         loop {
-            self.disk().wait_until_resized_elsewhere().await;
+            self.disk().wait_until_resized().await;
             self.announce_size();
         }
     }

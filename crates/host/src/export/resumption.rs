@@ -89,6 +89,21 @@ async fn run_attempt(
     }
 }
 
+/// Returns the disk whose guest could continue from the journal of `attachment_id`, if there is one in this store.
+pub async fn find_journal_disk(exports: &Exports, attachment_id: AttachmentId) -> HostResult<Option<DiskName>> {
+    let journal = open_journal(exports, attachment_id).await?.ok();
+    let description = journal.and_then(|journal| serde_json::from_slice::<ExportDescription>(journal.metadata()).ok());
+    match description {
+        Some(ExportDescription { disk, store, .. }) if store != exports.config.store_name => {
+            // As after an attempt, the journal stays for another process.
+            exports.pending_resumptions.lock().remove(&attachment_id);
+            tracing::warn!(%attachment_id, disk, store, "the write journal belongs to another store");
+            Ok(None)
+        }
+        description => Ok(description.and_then(|description| description.disk.parse().ok())),
+    }
+}
+
 /// Removes the journal of `attachment_id`, if this process waits to resume it. The host is draining.
 pub async fn cancel_resumption(exports: &Exports, attachment_id: AttachmentId) {
     if exports.pending_resumptions.lock().remove(&attachment_id) {

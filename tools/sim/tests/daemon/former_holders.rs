@@ -403,3 +403,63 @@ async fn resize_of_a_quiesced_disk_keeps_the_attachment_of_its_paused_holder() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resize_during_a_takeover_is_announced_on_every_path_of_the_reattachment() {
+    for pause_seconds in 3..8 {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        disk.flush().await.unwrap();
+        disk.record_disconnection();
+        sleep(Duration::from_secs(5)).await;
+        holder.process.pause();
+        wait_for_takeover(&peer).await;
+        peer.client.resize_disk("disk", 2 * DISK_SIZE).await.unwrap();
+        sleep(Duration::from_secs(pause_seconds)).await;
+        // Without a request of the guest, the holder learns of the takeover from its heartbeat.
+        holder.process.resume();
+        sleep(Duration::from_secs(10)).await;
+        let actual = (disk.size(), *holder.socket.size_announcement_count.lock());
+        assert_eq!(actual, (2 * DISK_SIZE, 1), "pause_seconds={pause_seconds}");
+        holder.client.resize_disk("disk", 3 * DISK_SIZE).await.unwrap();
+        assert_eq!(*holder.socket.size_announcement_count.lock(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_keeps_a_pending_journal_whose_head_has_another_host_name_or_is_damaged() {
+    for (is_recovered_first, is_damaged, is_discarded) in
+        [(false, false, false), (true, false, false), (true, true, false), (false, false, true), (true, true, true)]
+    {
+        let cluster = Cluster::default();
+        let [crashed, restarted] = cluster.start_hosts().await;
+        let attachment_id = create_written_disk(&crashed).await.attachment_id();
+        crashed.process.crash();
+        let (exports, client) = (&restarted.daemon.exports, &restarted.client);
+        *restarted.socket.journals.lock() = crashed.socket.journals.lock().clone();
+        exports.pending_resumptions.lock().insert(attachment_id);
+        if is_recovered_first {
+            wait_for_takeover(&restarted).await;
+        }
+        let key = cluster.store.list_keys("heads/").remove(0);
+        let head = cluster.store.get_object(&key);
+        if is_damaged {
+            cluster.store.set_object(&key, Some("damaged".into()));
+        }
+        let case =
+            format!("is_recovered_first={is_recovered_first} is_damaged={is_damaged} is_discarded={is_discarded}");
+        let expected_kind = if is_damaged { ErrorKind::Damaged } else { ErrorKind::UnflushedWrites };
+        assert_eq!(get_error_kind(client.drain_host().await), Some(expected_kind), "{case}");
+        if is_discarded {
+            client.drain_with_query(&restarted.daemon.name, DrainQuery { discard_unflushed: true }).await.unwrap();
+            assert!(restarted.socket.journals.lock().is_empty(), "{case}");
+            continue;
+        } else if is_damaged {
+            cluster.store.set_object(&key, head);
+        }
+        client.cancel_drain().await.unwrap();
+        wakedisk_host::resume_export(exports, attachment_id).await.unwrap();
+        let disk = restarted.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap();
+        assert!(disk.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA, "{case}");
+    }
+}

@@ -210,7 +210,7 @@ impl Checkpointer {
             state.layers.release_frozen()
         };
         drop(self.install_manifest(&self.stored.head.manifest, update_state));
-        self.disk.size.store(size, Relaxed);
+        self.disk.set_size(size);
         // The caller moves the state to a new epoch, which must follow `progress` without an await.
         if is_same_epoch {
             self.start_due_merge().await;

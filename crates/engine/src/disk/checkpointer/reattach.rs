@@ -184,9 +184,7 @@ impl Checkpointer {
             state.layers.unlogged_generation = state.layers.committed_generation;
             self.disk.durability.begin_epoch(head.epoch, head.generation);
         }
-        if self.disk.size.swap(head.size, Relaxed) != head.size {
-            self.disk.resized_elsewhere.notify_one();
-        }
+        self.disk.set_size(head.size);
         *self.disk.details.lock() = head.into();
         tracing::debug!(disk = %self.disk.name(), epoch = head.epoch, "re-attached the disk");
         self.services.counters.reattachment_count.fetch_add(1, Relaxed);

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::sync::watch;
 use utoipa_axum::routes;
 use wakedisk_api::{ApiError, Client, DrainQuery, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE};
-use wakedisk_engine::{AttachmentId, DiskFilter, DiskInfo, DiskName, HolderInfo, RequestScope};
+use wakedisk_engine::{AttachmentId, DiskFilter, DiskInfo, DiskName, EngineError, HolderInfo, RequestScope};
 
 use super::Routes;
 use super::extract::{Origin, PathSegments, QueryParameters};
@@ -18,7 +18,7 @@ use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
 use crate::export::exports::Exports;
-use crate::export::resumption::cancel_resumption;
+use crate::export::resumption::{cancel_resumption, find_journal_disk};
 
 /// How often a drain checks whether a crashed process of this host has been taken over.
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -72,11 +72,11 @@ async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<
         }
         // Usually the search that overlapped the sleeps has found only their disks, and need not be repeated.
         is_complete &= earlier_search?.disks.iter().all(|info| slept_names.contains(&info.name));
-        if !is_complete {
-            slept_names.extend(drain_earlier_processes(&daemon, query, &undos).await?);
-        }
-        // No head assigns a disk to this host now, so a journal that still waits is that of a purged or moved disk.
         let pending_ids = daemon.exports.pending_resumptions.lock().clone();
+        if !is_complete || !pending_ids.is_empty() {
+            slept_names.extend(drain_earlier_processes(&daemon, query, &pending_ids, &undos).await?);
+        }
+        // The attachment of each of these journals has ended.
         for attachment_id in pending_ids.into_iter().take_while(|_| check_draining(&undos).is_ok()) {
             cancel_resumption(&daemon.exports, attachment_id).await;
         }
@@ -133,6 +133,8 @@ struct OwnDisks<'a> {
     host_name: &'a str,
     /// Those of other running hosts with this name. A restart can change the own URL.
     other_urls: Vec<String>,
+    /// The attachments whose journals wait on this machine. Their heads may have an earlier name of this host.
+    pending_ids: BTreeSet<AttachmentId>,
     disks: Vec<DiskInfo>,
 }
 
@@ -142,17 +144,42 @@ impl OwnDisks<'_> {
     }
 
     fn find_attachment(&self, info: &DiskInfo) -> Option<AttachmentId> {
-        match &info.details.interrupted_holder {
-            Some(last) => self.is_own_host(&last.holder.clone().into()).then_some(last.attachment_id),
-            None => info
-                .attachment_id
-                .filter(|_| info.holder.iter().chain(&info.suspended_by).any(|host| self.is_own_host(host))),
+        let (id, host) = match &info.details.interrupted_holder {
+            Some(last) => (last.attachment_id, last.holder.clone().into()),
+            None => (info.attachment_id?, info.holder.clone().or_else(|| info.suspended_by.clone())?),
+        };
+        (self.pending_ids.contains(&id) || self.is_own_host(&host)).then_some(id)
+    }
+
+    /// Adds the disks of the journals of `pending_ids`. Fails if a head does not show whether its attachment has ended.
+    async fn add_journals(
+        &mut self,
+        daemon: &Daemon,
+        query: DrainQuery,
+        pending_ids: &BTreeSet<AttachmentId>,
+    ) -> HostResult<()> {
+        let read_disk = async |id: &AttachmentId| {
+            let _permit = daemon.exports.open_permits.acquire().await;
+            let Some(name) = find_journal_disk(&daemon.exports, *id).await? else { return Ok(None) };
+            match daemon.engine.get_disk_info(&name).await {
+                Ok(info) => Ok(Some(info)),
+                Err(error) if query.discard_unflushed || matches!(error, EngineError::NotFound(_)) => Ok(None),
+                Err(error) => Err(describe_failure(&name, error.into())),
+            }
+        };
+        self.pending_ids = pending_ids.clone();
+        for info in try_join_all(pending_ids.iter().map(&read_disk)).await?.into_iter().flatten() {
+            if self.find_attachment(&info).is_some() && self.disks.iter().all(|known| known.name != info.name) {
+                self.disks.push(info);
+            }
         }
+        Ok(())
     }
 }
 
 async fn find_own_disks(daemon: &Daemon) -> HostResult<OwnDisks<'_>> {
-    let mut own = OwnDisks { host_name: &daemon.name, other_urls: Vec::new(), disks: Vec::new() };
+    let mut own =
+        OwnDisks { host_name: &daemon.name, other_urls: Vec::new(), pending_ids: BTreeSet::new(), disks: Vec::new() };
     let list_disks = async {
         let has_own_name = |info: &DiskInfo| own.find_attachment(info).is_some();
         let filter =
@@ -176,19 +203,27 @@ async fn find_own_disks(daemon: &Daemon) -> HostResult<OwnDisks<'_>> {
     Ok(OwnDisks { disks, ..own })
 }
 
-/// Ends each attachment that a head still assigns to this host, although it has no export. Returns their disks.
+/// Ends each attachment without an export that a head assigns to this host, or that `pending_ids` has. Returns their disks.
 async fn drain_earlier_processes(
     daemon: &Daemon,
     query: DrainQuery,
+    pending_ids: &BTreeSet<AttachmentId>,
     undos: &watch::Receiver<()>,
 ) -> HostResult<Vec<DiskName>> {
-    let own = find_own_disks(daemon).await?;
+    let mut own = find_own_disks(daemon).await?;
+    own.add_journals(daemon, query, pending_ids).await?;
     let end_attachment = async |info: &DiskInfo| loop {
         check_draining(undos)?;
         let result = daemon.engine.end_attachment(&info.name, own.find_attachment(info), query.discard_unflushed).await;
         match result.map_err(HostError::from) {
             Ok(_) => return Ok(Some(info.name.clone())),
-            Err(HostError::HeldElsewhere { holder, .. }) if own.is_own_host(&holder) => {}
+            Err(HostError::HeldElsewhere { holder, .. })
+                if own.is_own_host(&holder)
+                    || daemon
+                        .engine
+                        .get_disk_info(&info.name)
+                        .await
+                        .is_ok_and(|info| own.find_attachment(&info).is_some()) => {}
             Err(HostError::HeldElsewhere { .. } | HostError::Other(ApiError { kind: ErrorKind::NotFound, .. })) => {
                 return Ok(None);
             }
