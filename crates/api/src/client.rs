@@ -402,7 +402,7 @@ impl Client {
 
     async fn check_response(&self, result: Result<Response, TransportError>) -> Result<Response, Failure> {
         let convert_error = |error: TransportError| Failure {
-            may_still_arrive: !matches!(error, TransportError::NotSent(_)),
+            may_still_arrive: !matches!(error, TransportError::NotSent(_) | TransportError::Handshake(_)),
             error: self.convert_transport_error(error),
         };
         let response = result.map_err(convert_error)?;
@@ -454,7 +454,12 @@ impl Client {
     pub(crate) fn convert_transport_error(&self, error: impl Into<TransportError>) -> ApiError {
         match error.into() {
             TransportError::Timeout => self.describe_timeout(self.timeout),
-            TransportError::NotSent(cause) | TransportError::Connection(cause) => {
+            // A host that is unreachable may be taken for dead.
+            TransportError::Handshake(cause) if self.peer_binding.is_some() => {
+                let (api_url, hint) = (&self.api_url, get_tls_hint(&cause));
+                ApiError::new(ErrorKind::PeerRefused, format!("TLS with the host at {api_url} fails: {cause}{hint}"))
+            }
+            TransportError::NotSent(cause) | TransportError::Handshake(cause) | TransportError::Connection(cause) => {
                 let (api_url, hint) = (&self.api_url, get_tls_hint(&cause));
                 ApiError::new(ErrorKind::HostUnreachable, format!("cannot reach the host at {api_url}: {cause}{hint}"))
             }

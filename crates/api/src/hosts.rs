@@ -5,17 +5,21 @@ use reqwest::{Method, RequestBuilder};
 use crate::client::encode_name;
 use crate::{ApiError, Client, Disk, DrainQuery, DrainReport, Host, SleepQuery};
 
+/// Marks the response to a probe of an attachment whose uploads are progressing.
+pub const UPLOADING_HEADER: &str = "wakedisk-uploading";
+
 impl Client {
     /// Returns once the object store has answered a request of the host.
     pub async fn probe_store(&self) -> Result<(), ApiError> {
         self.get_response(self.build_request(Method::GET, "/v1/host/store")).await.map(drop)
     }
 
-    /// Returns once the host has a log that was not sealed before this call. Fails with `not_found` unless it has the
-    /// attachment `id`.
-    pub async fn probe_attachment(&self, id: &str) -> Result<(), ApiError> {
+    /// Waits until the host has a log that was not sealed before this call, and returns whether it sends
+    /// [`UPLOADING_HEADER`]. Fails with `not_found` unless it has the attachment `id`.
+    pub async fn probe_attachment(&self, id: &str) -> Result<bool, ApiError> {
         let path = format!("/v1/host/attachments/{}", encode_name(id)?);
-        self.get_response(self.build_request(Method::GET, &path)).await.map(drop)
+        let response = self.get_response(self.build_request(Method::GET, &path)).await?;
+        Ok(response.headers().contains_key(UPLOADING_HEADER))
     }
 
     /// Like [`Self::sleep_disk`], but accepts the last flush of a holder that was taken over.

@@ -34,6 +34,7 @@ pub use deletion::*;
 pub use details::*;
 pub use dev_file::DevFile;
 pub use error::{ApiError, ErrorKind, ErrorReason};
+pub use hosts::UPLOADING_HEADER;
 pub use lifecycle::*;
 pub use lost_log::*;
 pub use maintenance::*;

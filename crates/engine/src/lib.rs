@@ -38,7 +38,7 @@ pub use lifecycle::{
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};
 pub use quota::{Quotas, find_accounts};
-pub use takeover::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use takeover::{AttachmentState, BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use tenants::{
     AdoptionReport, DiskKeys, KeyProvider, KeyStoreAccess, RewrapReport, TenantAdmin, TenantInfo, TenantPage,
 };

@@ -21,11 +21,12 @@ pub(crate) enum InterruptionPolicy {
 }
 
 impl DiskManager {
-    /// Returns once this host has a log to which it can re-attach `attachment_id`. Fails unless that is open here.
-    pub async fn probe_attachment(&self, attachment_id: AttachmentId) -> Result<()> {
-        while self.get_open_disks().iter().any(|disk| disk.attachment_id() == attachment_id) {
+    /// Waits until this host has a log to which it can re-attach `attachment_id`, and returns whether uploads of its disk
+    /// are progressing. Fails unless the attachment is open here.
+    pub async fn probe_attachment(&self, attachment_id: AttachmentId) -> Result<bool> {
+        while let Some(disk) = self.get_open_disks().into_iter().find(|disk| disk.attachment_id() == attachment_id) {
             if self.logs.wait_for_active().await.confirm_ownership().await {
-                return Ok(());
+                return Ok(self.packs.pending_uploads.is_progressing(disk.id(), self.disk_services.store.health()));
             }
         }
         Err(EngineError::NotFound(format!("attachment {attachment_id} is not open on this host")))

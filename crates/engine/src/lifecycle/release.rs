@@ -1,8 +1,5 @@
 //! Waits until a disk has no holder. A forced wake first asks the holder, whether or not its log is sealed.
 
-use std::time::Duration;
-
-use tokio::time::Instant;
 use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, Holder, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
@@ -11,12 +8,9 @@ use super::interruption::InterruptionPolicy;
 use crate::bucket::{ContentVersion, StoredDescriptor, StoredHead, check_content_version};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::find_interrupted_attachment;
-use crate::takeover::{DamagePolicy, Release, SleepOutcome, SleepRequest};
+use crate::takeover::{DamagePolicy, Release, SleepOutcome};
 use crate::util::precondition::{DiskVersion, check_attachment_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
-
-/// How long a forced wake waits for a former holder that can write to the store to re-attach the disk.
-const REATTACHMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How [`DiskManager::ensure_released`] treats a disk whose head names a holder.
 #[derive(Clone, Copy, Default)]
@@ -59,8 +53,6 @@ pub(super) struct ReleaseProgress {
     confirmed_epoch: Option<u64>,
     /// The attachment that is evicted, or whose holder has failed to answer or to re-attach it.
     forfeited_attachment: Option<AttachmentId>,
-    /// Is set once the wake has waited for a re-attachment.
-    reattachment_deadline: Option<Instant>,
 }
 
 impl ReleaseProgress {
@@ -136,7 +128,7 @@ impl DiskManager {
                 check_request_scope(&*self.environment)?;
             }
             if let Some(observed) = observed.as_mut().filter(|stored| stored.descriptor.state == LogState::Active) {
-                if self.ask_holder(&stored, observed, options, has_attempted_takeover, progress).await? {
+                if self.ask_holder(&stored, observed, options, progress).await? {
                     continue;
                 }
             } else if is_forced && let Some(current) = self.wait_for_former_holder(&stored, progress).await? {
@@ -170,7 +162,6 @@ impl DiskManager {
         stored @ StoredHead { key, head, .. }: &StoredHead,
         observed: &mut StoredDescriptor,
         ReleaseOptions { is_forced, expected_version, .. }: ReleaseOptions,
-        has_attempted_takeover: bool,
         progress: &mut ReleaseProgress,
     ) -> Result<bool> {
         let (name, holder) = (&key.name, head.holder.as_ref().expect("the disk has a holder"));
@@ -191,10 +182,7 @@ impl DiskManager {
         if is_own {
             return Ok(false);
         }
-        let is_holder_healthy =
-            progress.reattachment_deadline.is_some() || has_attempted_takeover && expected_version.is_some();
-        let request = SleepRequest { expected_version, is_holder_healthy };
-        match self.recoverer.request_sleep(stored, observed, request).await? {
+        match self.recoverer.request_sleep(stored, observed, expected_version).await? {
             SleepOutcome::Confirmed => progress.confirmed_epoch = Some(head.epoch),
             SleepOutcome::HeadChanged | SleepOutcome::HandingOver => {}
             SleepOutcome::Failed => return Ok(false),
@@ -217,11 +205,9 @@ impl DiskManager {
         if progress.forfeited_attachment == Some(last.attachment_id) || progress.is_release_confirmed(&stored.head) {
             return Ok(None);
         }
-        let deadline = progress.reattachment_deadline.unwrap_or(Instant::now() + REATTACHMENT_TIMEOUT);
-        let current = run_until_request_end(self.recoverer.wait_for_reattachment(stored, &last, deadline)).await?;
-        match current {
-            Some(_) => progress.reattachment_deadline = Some(deadline),
-            None => progress.forfeited_attachment = Some(last.attachment_id),
+        let current = run_until_request_end(self.recoverer.wait_for_reattachment(stored, &last)).await?;
+        if current.is_none() {
+            progress.forfeited_attachment = Some(last.attachment_id);
         }
         check_request_scope(&*self.environment).map(|()| current)
     }

@@ -8,6 +8,7 @@ pub mod inventory;
 pub mod layer;
 pub mod manifest;
 pub mod page_cache;
+mod pending_uploads;
 pub mod reader;
 pub mod rewrite;
 pub mod views;
@@ -23,6 +24,7 @@ use wakedisk_store::{Environment, Requester, Store};
 use self::fetcher::Fetcher;
 use self::inventory::{Inventory, InventoryRegistry, add_to_inventory};
 use self::page_cache::PageCache;
+use self::pending_uploads::PendingUploads;
 use self::reader::PackReader;
 use crate::config::EngineConfig;
 use crate::tenants::KeyProvider;
@@ -39,6 +41,7 @@ pub(crate) struct PackStore {
     pub keys: Arc<KeyProvider>,
     /// The packs of each awake disk that GC has registered.
     pub inventories: InventoryRegistry,
+    pub pending_uploads: PendingUploads,
     pub background_merges: Semaphore,
     config: Arc<EngineConfig>,
     environment: Arc<dyn Environment>,
@@ -58,6 +61,7 @@ impl PackStore {
             pages,
             keys,
             inventories: InventoryRegistry::default(),
+            pending_uploads: PendingUploads::default(),
             background_merges: Semaphore::new(MAX_BACKGROUND_MERGE_COUNT),
             config,
             environment,

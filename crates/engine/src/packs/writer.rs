@@ -83,7 +83,8 @@ impl PackWriter<'_> {
         let copy_count = self.packs.reader.hedges.choose_write_copy_count(self.requester.class, &key, size);
         // An upload that a sleep cancels may still land, and a listing may replace the inventory during one.
         self.packs.inventories.record_upload(id, size);
-        self.packs.store.put_immutable_hedged(self.requester, &key, bytes, copy_count).await;
+        let upload = self.packs.store.put_immutable_hedged(self.requester, &key, bytes, copy_count);
+        self.packs.pending_uploads.track_upload(id.disk_id, upload).await;
         self.packs.inventories.record_upload(id, size);
     }
 

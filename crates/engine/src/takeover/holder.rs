@@ -3,64 +3,85 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wakedisk_format::{DiskName, Holder, LastHolder, LogState};
+use tokio::time::{Instant, sleep, timeout};
+use wakedisk_format::{AttachmentId, DiskName, Holder, LastHolder, LogState};
 use wakedisk_store::Class;
 
 use super::Recoverer;
-use super::peers::{Peer, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+use super::peers::{AttachmentState, Peer, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 use super::release::POLL_DELAY;
 use crate::bucket::{ContentVersion, StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::util::request_scope::{run_until_request_end, wait_for_request_end};
 
-/// How long a forced wake waits for the holder to report its writes, and to put the disk to sleep.
+/// How long a forced wake waits for the holder to report its writes, and at least for one that has answered.
 const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Replaces that for a holder that has just re-attached the disk, and so has shown that it can write.
-const HEALTHY_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The delay before each probe of a holder that a forced wake waits for. Most sleeps end before the first.
+const PROGRESS_PROBE_DELAY: Duration = Duration::from_millis(500);
+/// A holder that has answered is given up once it has been silent, or has not reached its store, for this long.
+const UNCONFIRMED_HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Any holder is given up once it has uploaded nothing of the disk for this long.
+const IDLE_HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a former holder has to answer at all. A plain wake after the loss of a machine waits this long.
 const FORMER_HOLDER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The delay between reads of a head whose former holder is re-attaching it. Each follows a probe.
+/// The delay between reads of a head whose former holder is re-attaching it.
 const REATTACHMENT_POLL_DELAY: Duration = Duration::from_millis(200);
 /// A holder that refuses this host's requests counts as dead once it has missed this many heartbeats.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 
-/// What a forced wake asks of the holder.
-#[derive(Clone, Copy)]
-pub(crate) struct SleepRequest {
-    pub expected_version: Option<ContentVersion>,
-    /// Selects [`HEALTHY_HOLDER_TIMEOUT`].
-    pub is_holder_healthy: bool,
-}
-
 impl Recoverer {
     /// Returns whether `last`, which was taken over, has its attachment open and can write to the store.
     pub async fn can_reattach(&self, last: &LastHolder) -> bool {
-        self.probe_attachment(last, FORMER_HOLDER_PROBE_TIMEOUT).await
+        self.probe_attachment(last, FORMER_HOLDER_PROBE_TIMEOUT).await.is_some()
     }
 
-    async fn probe_attachment(&self, last: &LastHolder, answer_timeout: Duration) -> bool {
-        let Some(peer) = Peer::bind(&self.logs, &last.holder.api_url, last.holder.log_id) else { return false };
-        self.peers.probe_attachment(&peer, last.attachment_id, answer_timeout).await
+    /// Returns the host of `last` if it has its attachment open and can write to the store.
+    async fn probe_attachment(&self, last: &LastHolder, answer_timeout: Duration) -> Option<Peer> {
+        let peer = Peer::bind(&self.logs, &last.holder.api_url, last.holder.log_id)?;
+        let state = self.peers.probe_attachment(&peer, last.attachment_id, answer_timeout).await;
+        matches!(state, AttachmentState::Open { .. }).then_some(peer)
     }
 
-    /// Returns the next version of `stored`, or `None` once `last` cannot re-attach it or `deadline` has passed.
-    pub async fn wait_for_reattachment(
-        &self,
-        stored: &StoredHead,
-        last: &LastHolder,
-        deadline: Instant,
-    ) -> Option<StoredHead> {
+    /// Returns once `peer` no longer has `attachment_id`, or makes no progress towards storing its writes.
+    async fn wait_for_holder_stall(&self, peer: &Peer, attachment_id: AttachmentId) {
+        let started_at = self.environment.get_boot_time();
+        let (mut confirmed_at, mut uploaded_at) = (started_at, started_at);
+        loop {
+            sleep(PROGRESS_PROBE_DELAY).await;
+            let state = self.peers.probe_attachment(peer, attachment_id, UNCONFIRMED_HOLDER_TIMEOUT).await;
+            let now = self.environment.get_boot_time();
+            match state {
+                AttachmentState::Absent if now >= started_at + HOLDER_REQUEST_TIMEOUT => return,
+                AttachmentState::Absent | AttachmentState::Unconfirmed => {}
+                AttachmentState::Open { is_uploading: false } => confirmed_at = now,
+                AttachmentState::Open { is_uploading: true } => (confirmed_at, uploaded_at) = (now, now),
+            }
+            // An outage that this host shares does not count against the holder.
+            if let Some(healthy_since) = self.logs.get_newest().and_then(|log| log.get_healthy_since())
+                && (now >= confirmed_at.max(healthy_since) + UNCONFIRMED_HOLDER_TIMEOUT
+                    || now >= uploaded_at.max(healthy_since) + IDLE_HOLDER_TIMEOUT)
+            {
+                return tracing::warn!(peer.api_url, %attachment_id, ?state, "the holder makes no progress");
+            }
+        }
+    }
+
+    /// Returns the next version of `stored`, or `None` once `last` cannot re-attach it or makes no progress.
+    pub async fn wait_for_reattachment(&self, stored: &StoredHead, last: &LastHolder) -> Option<StoredHead> {
+        let peer = self.probe_attachment(last, TAKEOVER_PROBE_TIMEOUT).await?;
         let poll_head = async {
-            while self.probe_attachment(last, TAKEOVER_PROBE_TIMEOUT).await {
+            loop {
                 match self.heads.read_existing_head(Class::Recovery.into(), &stored.key).await {
-                    Ok(current) if current.etag != stored.etag => return Some(current),
+                    Ok(current) if current.etag != stored.etag => return current,
                     _ => sleep(REATTACHMENT_POLL_DELAY).await,
                 }
             }
-            None
         };
-        timeout_at(deadline, poll_head).await.ok().flatten()
+        tokio::select! {
+            biased;
+            current = poll_head => Some(current),
+            () = self.wait_for_holder_stall(&peer, last.attachment_id) => None,
+        }
     }
 
     /// Returns whether the holder promptly reports writes since `generation`, which its head need not show yet.
@@ -70,32 +91,45 @@ impl Recoverer {
     }
 
     /// Asks the holder of `stored` to release it. `observed` is the `Active` descriptor of its log. Fails if the holder
-    /// does not have the expected version, or refuses this host's requests while its heartbeats continue.
+    /// does not have `expected_version`, or refuses this host's requests while its heartbeats continue. Waits for as long as
+    /// the holder makes progress.
     pub async fn request_sleep(
         &self,
         stored @ StoredHead { key, head, .. }: &StoredHead,
         observed: &mut StoredDescriptor,
-        SleepRequest { expected_version, is_holder_healthy }: SleepRequest,
+        expected_version: Option<ContentVersion>,
     ) -> Result<SleepOutcome> {
         let log_id = observed.log_id;
         let Some(peer) = Peer::bind(&self.logs, &observed.descriptor.api_url, log_id) else {
             return Ok(SleepOutcome::Failed);
         };
         let request = async {
-            let outcome = self.peers.request_release(&peer, &key.name, head.attachment_id, expected_version).await?;
-            if outcome == SleepOutcome::HandingOver {
-                self.poll_head(stored, log_id).await;
+            loop {
+                let id = head.attachment_id;
+                match self.peers.request_release(&peer, &key.name, id, expected_version).await? {
+                    outcome @ SleepOutcome::HandingOver => {
+                        self.poll_head(stored, log_id).await;
+                        return Ok(outcome);
+                    }
+                    // The request has exceeded the holder's `--api-timeout`, for example.
+                    SleepOutcome::Failed
+                        if self.peers.probe_attachment(&peer, id, TAKEOVER_PROBE_TIMEOUT).await
+                            != AttachmentState::Absent =>
+                    {
+                        sleep(PROGRESS_PROBE_DELAY).await
+                    }
+                    outcome => return Ok(outcome),
+                }
             }
-            Ok(outcome)
         };
-        let request_timeout = if is_holder_healthy { HEALTHY_HOLDER_TIMEOUT } else { HOLDER_REQUEST_TIMEOUT };
         let result = tokio::select! {
             biased;
-            result = timeout(request_timeout, request) => result,
+            result = request => result,
             () = wait_for_request_end() => return Err(EngineError::Expired),
+            () = self.wait_for_holder_stall(&peer, head.attachment_id) => Ok(SleepOutcome::HeadChanged),
             never = self.poll_descriptor(observed) => match never {},
         };
-        let outcome = match result.unwrap_or(Ok(SleepOutcome::Failed)) {
+        let outcome = match result {
             // The holder may be dead, and a host of another cluster may have its address.
             Err(EngineError::PeerRefused(cause)) => {
                 if run_until_request_end(self.wait_for_heartbeat(observed)).await?? {
@@ -134,15 +168,19 @@ impl Recoverer {
         }
     }
 
-    /// Keeps `observed` up to date. The wait for the lease counts from the first read of the last heartbeat, which may
-    /// have been in flight when the wake began.
+    /// Keeps `observed` up to date for [`HOLDER_REQUEST_TIMEOUT`]. The wait for the lease counts from the first read of the
+    /// last heartbeat, which may have been in flight when the wake began.
     async fn poll_descriptor(&self, observed: &mut StoredDescriptor) -> Infallible {
-        let _permit = self.recoveries.polling_wakes.acquire().await;
-        loop {
-            sleep(POLL_DELAY).await;
-            if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
-                *observed = current;
+        let poll = async {
+            let _permit = self.recoveries.polling_wakes.acquire().await;
+            loop {
+                sleep(POLL_DELAY).await;
+                if let Ok(current) = self.descriptors.refresh_descriptor(Class::Heartbeat, observed.clone()).await {
+                    *observed = current;
+                }
             }
-        }
+        };
+        timeout(HOLDER_REQUEST_TIMEOUT, poll).await.ok();
+        std::future::pending().await
     }
 }

@@ -47,8 +47,7 @@ use tokio::sync::Semaphore;
 use wakedisk_format::{AttachmentId, BucketId, LogId};
 use wakedisk_store::Environment;
 
-pub(crate) use self::holder::SleepRequest;
-pub use self::peers::{BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
+pub use self::peers::{AttachmentState, BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
 pub(crate) use self::servers::{GroupView, fence_group_once};

@@ -43,10 +43,14 @@ pub trait Peers: Send + Sync + 'static {
         false
     }
 
-    /// Returns true if `peer` answers at all within `answer_timeout`, and [`crate::DiskManager::probe_attachment`]
-    /// succeeds there.
-    async fn probe_attachment(&self, _peer: &Peer, _attachment_id: AttachmentId, _answer_timeout: Duration) -> bool {
-        false
+    /// Runs [`crate::DiskManager::probe_attachment`] on `peer`, which must answer at all within `answer_timeout`.
+    async fn probe_attachment(
+        &self,
+        _peer: &Peer,
+        _attachment_id: AttachmentId,
+        _answer_timeout: Duration,
+    ) -> AttachmentState {
+        AttachmentState::Absent
     }
 
     /// Returns true if `peer` reports that it holds the disk, and has completed writes that `generation` lacks.
@@ -77,6 +81,20 @@ pub enum SleepOutcome {
     /// The holder has not answered within [`TAKEOVER_PROBE_TIMEOUT`], or its connection has failed.
     Unreachable,
     Failed,
+}
+
+/// The result of [`Peers::probe_attachment`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AttachmentState {
+    /// The host does not have the attachment, or refuses this host's requests.
+    Absent,
+    /// The host has not answered, or has not reached its store.
+    Unconfirmed,
+    /// The host has the attachment open, and can write to its store.
+    Open {
+        /// Whether uploads of the disk's packs are progressing. A host of release 0.5.0 never reports that.
+        is_uploading: bool,
+    },
 }
 
 /// The destination of a request to another host.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::body::Bytes;
 use axum::http::Uri;
-use futures::future::select_ok;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wakedisk_api::{
@@ -15,17 +14,14 @@ use wakedisk_api::{
     is_cleartext_network_url, parse_api_url,
 };
 use wakedisk_engine::{
-    AttachmentId, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT,
+    AttachmentId, AttachmentState, ContentVersion, DiskName, EngineError, Peer, Peers, SleepOutcome,
+    TAKEOVER_PROBE_TIMEOUT,
 };
 
 use crate::config::DaemonConfig;
 
 /// How long another host has to describe itself before it counts as unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a forced wake waits for the holder to show that it reaches the store, without which its sleep cannot finish.
-const STORE_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
-/// When that probe is sent, unless an earlier one has been answered. One slow request must not get a host sealed.
-const STORE_PROBE_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(80), Duration::from_millis(160)];
 /// A host that uses the other scheme closes a connection, or answers a health check, within this time.
 const SCHEME_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a former holder has to show that it can write to the store, for which it may have to open a new log.
@@ -153,15 +149,8 @@ impl PeerClients {
             // An open file must not refuse the sleep. A provisional release only pauses its requests.
             discard_unflushed: expected_version.is_none(),
         };
-        let request_sleep = async {
-            let (client, probe_client) = (self.get_takeover_client(peer)?, self.get_client(peer)?);
-            tokio::select! {
-                biased;
-                result = client.sleep_attachment(name.as_str(), &query) => result.map(drop),
-                error = wait_for_store_failure(|| probe_client.probe_store()) => Err(error),
-            }
-        };
-        let result = request_sleep.await;
+        let result =
+            async { self.get_takeover_client(peer)?.sleep_attachment(name.as_str(), &query).await.map(drop) }.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk"))
     }
 }
@@ -171,21 +160,6 @@ fn swap_scheme(api_url: &str) -> Option<String> {
     let uri: Uri = api_url.parse().ok()?;
     let (scheme, default_port) = if uri.scheme_str()? == "https" { ("http", 443) } else { ("https", 80) };
     parse_api_url(&format!("{scheme}://{}:{}{}", uri.host()?, uri.port_u16().unwrap_or(default_port), uri.path())).ok()
-}
-
-/// Returns only if the host does not reach its store.
-async fn wait_for_store_failure<F: Future<Output = Result<(), ApiError>>>(probe_store: impl Fn() -> F) -> ApiError {
-    let send_probe = async |delay| {
-        tokio::time::sleep(delay).await;
-        probe_store().await.err().filter(|error| error.kind == ErrorKind::Timeout).map_or(Ok(()), Err)
-    };
-    match tokio::time::timeout(STORE_PROBE_TIMEOUT, select_ok(STORE_PROBE_DELAYS.map(send_probe).map(Box::pin))).await {
-        Ok(Ok(_)) => std::future::pending().await,
-        Ok(Err(error)) => error,
-        Err(_) => {
-            ApiError::new(ErrorKind::Timeout, format!("it did not reach the store within {STORE_PROBE_TIMEOUT:?}"))
-        }
-    }
 }
 
 #[async_trait]
@@ -217,17 +191,26 @@ impl Peers for PeerClients {
         result.err().is_none_or(|error| error.reason == Some(ErrorReason::HandoverRunning))
     }
 
-    async fn probe_attachment(&self, peer: &Peer, attachment_id: AttachmentId, answer_timeout: Duration) -> bool {
+    async fn probe_attachment(
+        &self,
+        peer: &Peer,
+        attachment_id: AttachmentId,
+        answer_timeout: Duration,
+    ) -> AttachmentState {
         let (id, deadline) = (&attachment_id.to_string(), Instant::now() + ATTACHMENT_PROBE_TIMEOUT);
         let send_probe = |client: Client| async move {
             client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(answer_timeout).probe_attachment(id).await
         };
-        let result = self.probe_either_scheme(peer, answer_timeout, send_probe).await;
-        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::PeerRefused) {
-            // A holder that can write re-attaches the disk meanwhile, so the caller's swap of the head conflicts.
-            tokio::time::sleep_until(deadline).await;
+        match self.probe_either_scheme(peer, answer_timeout, send_probe).await.map_err(|error| error.kind) {
+            Ok(is_uploading) => AttachmentState::Open { is_uploading },
+            Err(ErrorKind::NotFound) => AttachmentState::Absent,
+            Err(ErrorKind::PeerRefused) => {
+                // A holder that can write re-attaches the disk meanwhile, so the caller's swap of the head conflicts.
+                tokio::time::sleep_until(deadline).await;
+                AttachmentState::Absent
+            }
+            Err(_) => AttachmentState::Unconfirmed,
         }
-        result.is_ok()
     }
 
     async fn has_writes_after(&self, peer: &Peer, name: &DiskName, generation: u64) -> bool {
@@ -246,28 +229,6 @@ impl Peers for PeerClients {
 
     async fn request_disk_updates(&self, peer: &Peer, request: Bytes) -> Option<Bytes> {
         self.get_client(peer).ok()?.with_timeout(PROBE_TIMEOUT).get_disk_updates(request).await.ok()
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn gives_up_on_a_holder_only_if_it_answers_no_probe_of_its_store() {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    for (unanswered_count, error_kind, expects_failure) in [
-        (0, None, false),
-        (0, Some(ErrorKind::UnknownRoute), false),
-        (0, Some(ErrorKind::Timeout), true),
-        (2, None, false),
-        (3, None, true),
-    ] {
-        let probe_count = AtomicUsize::new(0);
-        let probe_store = || async {
-            if probe_count.fetch_add(1, Relaxed) < unanswered_count {
-                std::future::pending::<()>().await;
-            }
-            error_kind.map_or(Ok(()), |kind| Err(ApiError::new(kind, "")))
-        };
-        let result = tokio::time::timeout(2 * STORE_PROBE_TIMEOUT, wait_for_store_failure(probe_store)).await;
-        assert_eq!(result.is_ok(), expects_failure, "unanswered_count={unanswered_count} error_kind={error_kind:?}");
     }
 }
 

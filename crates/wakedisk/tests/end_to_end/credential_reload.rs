@@ -387,3 +387,30 @@ async fn variables_may_have_a_byte_order_mark_and_a_line_ending() {
         assert_fails_with(build_host_command(&fixture, "other").env(name, "not valid"), name);
     }
 }
+
+#[tokio::test]
+async fn forced_wake_keeps_a_running_holder_whose_certificate_is_refused() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let (directory, issuer) = (fixture.cluster.directory(), create_issuer());
+    let start_tls_host = async |name: &str, issuer: &CertifiedIssuer<'_, KeyPair>| {
+        let [certificate, authority] =
+            ["certificate", "authority"].map(|kind| directory.join(format!("{name}.{kind}")));
+        replace_file(&certificate, &create_chain(issuer, "127.0.0.1", [[2000, 4000]; 2]));
+        replace_file(&authority, &issuer.pem());
+        let mut command = build_host_command(&fixture, name);
+        command.arg("--tls-cert").arg(&certificate).arg("--tls-key").arg(&certificate).arg("--tls-ca").arg(&authority);
+        let (process, url) = start_host(command, &directory.join(format!("{name}.log"))).await;
+        let options = ClientOptions { tls_ca: Some(authority), ..Default::default() };
+        (process, Client::with_options(&url, fixture.cluster.token(), &options).unwrap())
+    };
+    let (_holder_process, holder) = start_tls_host("holder", &issuer).await;
+    holder.create_disk("disk", DISK_SIZE).await.unwrap();
+    let attachment = holder.wake_disk("disk", &Default::default()).await.unwrap();
+    let device = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
+    device.write(0, vec![1; 4096].into()).await.unwrap();
+    let other_issuer = create_issuer();
+    let (_waker_process, waker) = start_tls_host("waker", &other_issuer).await;
+    let request = wakedisk_api::WakeRequest { force: true, ..Default::default() };
+    assert_eq!(waker.wake_disk("disk", &request).await.unwrap_err().kind, ErrorKind::PeerRefused);
+    device.flush().await.unwrap();
+}

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ErrorKind, Limits, Protocol, ReleaseReason, SleepQuery, WakeRequest};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_host::{ExportSource, SocketOptions, shut_down};
-use wakedisk_test_support::{Fault, Method};
+use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, Method, Random};
 
 use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
@@ -187,4 +188,97 @@ async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
     tokio::join!(waker.client.wake_disk("disk", &request), run_at_step(5, hand_over)).0.unwrap();
     assert!(read_first_block(&waker).await == DATA);
     assert_eq!(get_release_reason(&waker).await, ReleaseReason::Sleep);
+}
+
+/// Returns a holder with an unflushed write, and another host.
+async fn start_holder_with_write() -> [Host; 2] {
+    let [holder, waker] = start_fast_hosts(&Cluster::default()).await;
+    let (device, _) = create_limited_disk(&holder, Protocol::Nbd).await;
+    holder.client.set_limits("disk", Limits::default()).await.unwrap();
+    device.write(0, DATA.into()).await.unwrap();
+    [holder, waker]
+}
+
+/// Repeats the wake after a timeout.
+async fn force_wake(waker: &Host) {
+    while let Err(error) = waker.client.wake_disk("disk", &create_forced_wake(&SleepQuery::default())).await {
+        assert_eq!(error.kind, ErrorKind::Timeout, "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_waits_for_as_long_as_the_holder_uploads() {
+    let (random, size) = (Random::new(0), 24 << 20);
+    let data = Vec::from_iter((0..1 << 17).flat_map(|_| random.draw_u64().to_le_bytes()));
+    for is_taken_over in [false, true] {
+        let cluster = Cluster::default();
+        let (holder, [waker]) =
+            (cluster.start_host(|config, _| config.pack_size = 256 << 10).await, cluster.start_hosts().await);
+        holder.client.create_disk("disk", size).await.unwrap();
+        holder.client.wake_disk("disk", &WakeRequest::default()).await.unwrap();
+        // With one pack a second, the uploads take longer than `--api-timeout`.
+        let mut admitted_at = Instant::now();
+        holder.connection.set_interceptor(move |request| {
+            if request.method != Method::Put || !request.key.starts_with("packs/") {
+                None
+            } else if admitted_at.elapsed() >= Duration::from_secs(1) {
+                admitted_at = Instant::now();
+                None
+            } else {
+                Some(Fault::Refuse(StoreError::Unavailable("overloaded".to_owned())))
+            }
+        });
+        let get_disk = |host: &Host| host.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap();
+        for offset in (0..size).step_by(data.len()) {
+            get_disk(&holder).write(offset, data.clone().into()).await.unwrap();
+        }
+        if is_taken_over {
+            holder.process.pause();
+            sleep(Duration::from_secs(15)).await;
+            holder.process.resume();
+        }
+        let start_time = Instant::now();
+        force_wake(&waker).await;
+        assert!(start_time.elapsed() > Duration::from_secs(60), "the wake has not waited for the uploads");
+        for offset in (0..size).step_by(data.len()) {
+            let actual = get_disk(&waker).read(offset, data.len()).await.unwrap();
+            assert!(actual == data, "is_taken_over={is_taken_over} offset={offset}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_waits_for_a_holder_with_a_slow_store() {
+    let [holder, waker] = start_holder_with_write().await;
+    holder.connection.set_latency(900..901);
+    force_wake(&waker).await;
+    assert!(read_first_block(&waker).await == DATA);
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_both_hosts_does_not_count_against_the_holder() {
+    let [holder, waker] = start_holder_with_write().await;
+    let gate = holder.socket.close_gate.lock().await;
+    let interrupt_store = async {
+        sleep(Duration::from_secs(1)).await;
+        [&holder, &waker].iter().for_each(|host| host.connection.set_interceptor(|_| Some(Fault::LoseRequest)));
+        drop(gate);
+        sleep(Duration::from_secs(40)).await;
+        [&holder, &waker].iter().for_each(|host| host.connection.clear_interceptor());
+    };
+    tokio::join!(force_wake(&waker), interrupt_store);
+    assert!(read_first_block(&waker).await == DATA);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_evicts_a_holder_that_answers_and_makes_no_progress() {
+    for lost_prefix in [None, Some(""), Some("packs/"), Some("heads/")] {
+        let [holder, waker] = start_holder_with_write().await;
+        let _gate = lost_prefix.is_none().then(|| holder.socket.close_gate.try_lock().unwrap());
+        holder.connection.set_interceptor(move |request| {
+            lost_prefix.is_some_and(|prefix| request.key.starts_with(prefix)).then_some(Fault::LoseRequest)
+        });
+        waker.client.wake_disk("disk", &create_forced_wake(&SleepQuery::default())).await.unwrap();
+        assert_eq!(get_release_reason(&waker).await, ReleaseReason::Takeover, "lost_prefix={lost_prefix:?}");
+    }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{
     ApiError, Attachment, CreateRequest, Creation, Disk, DiskState, DiskStatus, ErrorKind, LabelUpdate, LastHolder,
-    Limits, Parent, ReleaseReason, SleepQuery, WakeRequest,
+    Limits, Parent, ReleaseReason, SleepQuery, UPLOADING_HEADER, WakeRequest,
 };
 use wakedisk_engine::{
     self as engine, AttachmentId, Claim, DiskInfo, DiskName, DiskSpecification, ParentInfo, TakeoverState,
@@ -227,7 +228,7 @@ async fn sleep_disk(
     let attachment_id = query.attachment.as_deref().map(parse_attachment_id).transpose()?;
     let expected_version = query.if_content_version.as_deref().map(str::parse).transpose()?;
     let sleep = async {
-        // The request of a forced wake has one of these flags, and a short timeout.
+        // The request of a forced wake has one of these flags, and must not wait for a compaction.
         if let Some(disk) =
             daemon.engine.get_open_disk(&name).filter(|_| !query.discard_unflushed && !query.provisional)
         {
@@ -251,13 +252,16 @@ async fn sleep_disk(
 }
 
 /// Check that this host has an attachment open, and can write to the object store
+///
+/// The response has the header `wakedisk-uploading` while uploads of the disk are progressing.
 #[utoipa::path(get, path = "/v1/host/attachments/{id}", tag = "hosts", params(("id" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn probe_attachment(
     State(daemon): State<Arc<Daemon>>,
     PathSegments(id): PathSegments<String>,
-) -> HostResult<StatusCode> {
-    daemon.run_query(daemon.engine.probe_attachment(parse_attachment_id(&id)?)).await.map(|()| StatusCode::NO_CONTENT)
+) -> HostResult<impl IntoResponse> {
+    let is_uploading = daemon.run_query(daemon.engine.probe_attachment(parse_attachment_id(&id)?)).await?;
+    Ok((StatusCode::NO_CONTENT, is_uploading.then_some([(UPLOADING_HEADER, "1")]), ()))
 }
 
 /// Replace the limits of an awake disk until it sleeps
