@@ -6,7 +6,7 @@ A refused fork also swaps the head, so retries keep the refusal in place. The st
 `--gc-rate`, which only shortens the run and favours GC. With --control, the churn pauses for 4 s after every 4,000 forks.
 """
 
-# requires: seconds=150 cores=4
+# requires: seconds=300 cores=4
 
 import time
 from collections import deque

@@ -10,6 +10,7 @@ mod audit;
 mod backup;
 mod bad_input;
 mod cache;
+mod compatibility;
 mod configuration;
 mod control_plane;
 mod crash;
