@@ -8,4 +8,4 @@
 
 **Cost.** One listing of the replicas per verification.
 
-**Test.** `reports_and_rebuilds_a_lost_or_damaged_record`, `verify_skips_nothing_if_a_snapshot_is_deleted_meanwhile`. The first was seen to fail with the fix disabled.
+**Test.** `reports_and_rebuilds_a_lost_or_damaged_record`, `verify_skips_nothing_if_a_snapshot_is_deleted_meanwhile`. Seen to fail with the fix disabled.

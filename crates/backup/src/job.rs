@@ -142,6 +142,12 @@ impl<'a> Job<'a> {
         self.record.value.remove_expired(&self.settings.retention, &self.clock.get_time(), pending_keys);
         self.record.value.fingerprint =
             compute_fingerprint(&state.disk).filter(|_| is_complete && self.is_current(&state));
+        if let Some(replica) =
+            self.record.value.get_current_replica().filter(|_| self.record.value.fingerprint.is_some())
+        {
+            let info = Box::pin(self.worker.engine.get_disk_info(&replica.name)).await;
+            self.record.value.replica_version = info.ok().map(|info| info.details.snapshots_version);
+        }
         let saved = Box::pin(self.save_and_prune()).await;
         if !result.and_then(|is_complete| saved.map(|()| is_complete))? {
             return Ok(BackupResult::Incomplete);

@@ -31,7 +31,8 @@ const SOURCE_PROBLEM_NAME: &str = "(source)";
 
 /// What the target needs, besides a record, to restore a disk.
 struct Inventory {
-    replica_names: BTreeSet<DiskName>,
+    /// The `snapshots_version` of each replica.
+    replica_versions: BTreeMap<DiskName, u64>,
     tenant_statuses: BTreeMap<String, TenantStatus>,
 }
 
@@ -96,13 +97,14 @@ impl Pass<'_> {
 
     async fn load_inventory(&self) -> Result<Inventory> {
         let follower = TenantFollower { worker: self.worker, settings: self.settings, clock: self.clock };
-        let replica_names = stream_replicas(&self.worker.engine, None).map_ok(|info| info.name).try_collect();
-        let (tenants, replica_names) = futures::join!(follower.follow_tenants(), replica_names);
+        let replicas =
+            stream_replicas(&self.worker.engine, None).map_ok(|info| (info.name, info.details.snapshots_version));
+        let (tenants, replica_versions) = futures::join!(follower.follow_tenants(), replicas.try_collect());
         tenants.warnings.into_iter().for_each(|warning| self.add_warning(warning));
         if let Some(error) = tenants.error {
             self.add_problem(TENANTS_PROBLEM_NAME, 0, format!("cannot follow the source's tenants: {error}"));
         }
-        Ok(Inventory { replica_names: replica_names?, tenant_statuses: tenants.statuses })
+        Ok(Inventory { replica_versions: replica_versions?, tenant_statuses: tenants.statuses })
     }
 
     async fn list_source(&self, after: Option<String>) -> Result<DiskPage> {
@@ -137,7 +139,10 @@ impl Pass<'_> {
             return None;
         }
         let is_unchanged = summary.fingerprint.is_some() && summary.fingerprint == compute_fingerprint(disk);
-        let has_replica = summary.current_replica.as_ref().is_some_and(|name| inventory.replica_names.contains(name));
+        let has_replica = summary
+            .current_replica
+            .as_ref()
+            .is_some_and(|(name, version)| inventory.replica_versions.get(name) == Some(version));
         if is_unchanged && has_replica && !self.is_expiry_due(&summary) {
             self.report.lock().current_count += 1;
             return None;

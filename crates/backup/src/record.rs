@@ -149,6 +149,9 @@ pub(crate) struct BackupRecord {
     pub partial: Option<PartialContent>,
     /// The result of [`compute_fingerprint`] for a state of the source that equals the newest point.
     pub fingerprint: Option<u64>,
+    /// The `snapshots_version` of the current replica when that had everything of `fingerprint`.
+    #[serde(default)]
+    pub replica_version: Option<u64>,
     /// When a job first found the disk deleted. It proves nothing without `deletion_timer`.
     pub deleted_at: Option<u64>,
     /// Started once the source has shown a tombstone of the disk, or an operator has accepted its deletion.

@@ -19,7 +19,8 @@ const CONCURRENT_READ_COUNT: usize = 64;
 pub(crate) struct Summary {
     etag: Option<ETag>,
     pub fingerprint: Option<u64>,
-    pub current_replica: Option<DiskName>,
+    /// With its `snapshots_version`.
+    pub current_replica: Option<(DiskName, u64)>,
     pub next_expiry: Option<Expiry>,
     pub is_deleted: bool,
     pub is_missing: bool,
@@ -50,7 +51,10 @@ impl Summaries {
             let record = &stored.value;
             let summary = Summary {
                 fingerprint: record.fingerprint,
-                current_replica: record.get_current_replica().map(|replica| replica.name.clone()),
+                current_replica: record
+                    .get_current_replica()
+                    .map(|replica| replica.name.clone())
+                    .zip(record.replica_version),
                 next_expiry: record.get_next_expiry(retention, clock_id),
                 is_deleted: record.deletion_timer.is_some(),
                 is_missing: record.missing_since.is_some(),

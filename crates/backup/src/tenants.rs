@@ -78,6 +78,24 @@ async fn find_ordinary_disk(engine: &Engine, tenant: &TenantName) -> Result<Opti
     RequestScope::run_for_tenant(Some(Arc::new(scope)), Box::pin(find)).await
 }
 
+/// `followed_id` is the result of [`TenantFollower::get_followed_id`].
+fn get_tenant_status(own: &TenantInfo, followed_id: Option<String>, source: Option<&Tenant>) -> TenantStatus {
+    let name = &own.name;
+    match (source.map(|source| source.state), own.state) {
+        _ if source.is_some_and(|source| source.id == own.id.to_string()) => TenantStatus::Unusable(format!(
+            "target: tenant {name} has the source's keys, which the source can erase: a target needs its own key store"
+        )),
+        _ if source.zip(followed_id).is_some_and(|(source, id)| source.id != id) => TenantStatus::Unusable(format!(
+            "target: tenant {name} follows another tenant than the source's with that name; see `wakedisk backup accept tenant {name}`"
+        )),
+        (Some(SourceState::Destroyed), _) => TenantStatus::DestroyedAtSource,
+        (_, TenantState::Destroyed) => TenantStatus::Unusable(format!("target: tenant {name} is destroyed")),
+        (Some(SourceState::Disabled), _) => TenantStatus::DisabledAtSource,
+        (_, TenantState::Disabled) => TenantStatus::Unusable(format!("target: tenant {name} is disabled")),
+        (_, TenantState::Enabled) => TenantStatus::Usable,
+    }
+}
+
 pub(crate) struct TenantFollower<'a> {
     pub worker: &'a Worker,
     pub settings: &'a StoredSettings,
@@ -137,22 +155,6 @@ impl TenantFollower<'_> {
         Ok(None)
     }
 
-    fn get_status(&self, own: &TenantInfo, source: Option<&Tenant>) -> TenantStatus {
-        let (name, followed_id) = (&own.name, self.get_followed_id(own));
-        match (source.map(|source| source.state), own.state) {
-            _ if source.zip(followed_id).is_some_and(|(source, id)| source.id != id) => {
-                TenantStatus::Unusable(format!(
-                    "target: tenant {name} follows another tenant than the source's with that name; see `wakedisk backup accept tenant {name}`"
-                ))
-            }
-            (Some(SourceState::Destroyed), _) => TenantStatus::DestroyedAtSource,
-            (_, TenantState::Destroyed) => TenantStatus::Unusable(format!("target: tenant {name} is destroyed")),
-            (Some(SourceState::Disabled), _) => TenantStatus::DisabledAtSource,
-            (_, TenantState::Disabled) => TenantStatus::Unusable(format!("target: tenant {name} is disabled")),
-            (_, TenantState::Enabled) => TenantStatus::Usable,
-        }
-    }
-
     async fn list_own_tenants(&self) -> Result<Vec<TenantInfo>> {
         let (mut tenants, mut after) = (Vec::new(), None);
         loop {
@@ -192,7 +194,7 @@ impl TenantFollower<'_> {
                 Some(source) => self.follow_tenant(&mut own, source.state).await,
                 None => Ok(None),
             };
-            (self.get_status(&own, source), own.name, result)
+            (get_tenant_status(&own, self.get_followed_id(&own), source), own.name, result)
         };
         let mut results = stream::iter(own_tenants).map(follow).buffered(CONCURRENT_CHANGE_COUNT).boxed();
         while let Some((status, name, result)) = results.next().await {
@@ -206,4 +208,29 @@ impl TenantFollower<'_> {
         }
         report
     }
+}
+
+/// Release 0.5.0 lets a target use the source's key store.
+#[test]
+fn a_tenant_with_the_keys_of_the_source_is_unusable() {
+    let get_status = |source_id: &str| {
+        let source = serde_json::json!({
+            "name": "acme", "id": source_id, "state": "enabled", "shared": false, "created_at": 0, "key_version": 1
+        });
+        let own = TenantInfo {
+            name: "acme".parse().unwrap(),
+            id: "0000000000000001".parse().unwrap(),
+            state: TenantState::Enabled,
+            is_shared: false,
+            created_at: 0,
+            disabled_at: None,
+            destroyable_at: None,
+            key_version: 1,
+            master_key_id: None,
+            source_id: None,
+        };
+        get_tenant_status(&own, None, Some(&serde_json::from_value(source).unwrap()))
+    };
+    assert!(matches!(get_status("0000000000000001"), TenantStatus::Unusable(_)));
+    assert_eq!(get_status("0000000000000002"), TenantStatus::Usable);
 }

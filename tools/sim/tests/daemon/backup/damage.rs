@@ -30,10 +30,18 @@ async fn refuses_to_delete_a_replica_and_replaces_one_that_is_gone() {
     ] {
         assert_eq!(result.unwrap_err().kind, ErrorKind::Conflict);
     }
-    pair.target().daemon.engine.delete_disk(&parse_name(replica)).await.unwrap();
-    assert!(pair.list_points("disk").await[0].damaged);
-    assert_eq!(pair.run_backup().await, 10);
-    pair.assert_points("disk", &[&expected]).await;
+    // A host without `backup-source` does not refuse.
+    let (engine, replica) = (&pair.target().daemon.engine, &parse_name(replica));
+    for is_replica_deleted in [false, true] {
+        match is_replica_deleted {
+            false => engine.delete_snapshot(replica, &parse_name(snapshot)).await.unwrap(),
+            true => engine.delete_disk(replica).await.unwrap(),
+        }
+        assert!(pair.list_points("disk").await[0].damaged);
+        assert_eq!(pair.run_backup().await, 10, "is_replica_deleted={is_replica_deleted}");
+        pair.assert_points("disk", &[&expected]).await;
+        pair.run_backup().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,12 +131,11 @@ async fn verify_skips_nothing_if_a_snapshot_is_deleted_meanwhile() {
     // The first job ends within `hourly`.
     pair.source().connection.set_interceptor(|request| {
         (request.method == Method::Get && request.key.starts_with("packs/") && request.offset == 0)
-            .then_some(Fault::DelayRequest(Duration::from_secs(21)))
+            .then_some(Fault::DelayRequest(Duration::from_secs(11)))
     });
     let delete_snapshot = async {
         sleep(Duration::from_secs(10)).await;
         pair.source().client.delete_snapshot("disk", "hourly").await.unwrap();
-        pair.source().connection.clear_interceptor();
     };
     let (report, ()) = tokio::join!(pair.verify_backup(), delete_snapshot);
     assert!(report.problems.iter().any(|problem| problem.contains("differs from the source")), "{report:?}");

@@ -1,7 +1,7 @@
 //! A source that has lost disks, is another cluster, or cannot confirm deletions.
 
 use tokio::time::sleep;
-use wakedisk_api::{BackupAcceptRequest, BackupRestoreRequest, ErrorKind, UndeleteRequest};
+use wakedisk_api::{BackupAcceptRequest, BackupRestoreRequest, ErrorKind, ForkRequest, UndeleteRequest};
 use wakedisk_backup::SourceToken;
 use wakedisk_test_support::MemoryStore;
 
@@ -66,13 +66,14 @@ async fn each_kind_of_deletion_has_a_tombstone() {
     for name in names {
         pair.create_disk(name, 1).await;
     }
+    source.fork_disk("purged", None, &ForkRequest::new("fork")).await.unwrap();
     pair.run_backup().await;
     for name in names {
         source.delete_disk(name).await.unwrap();
     }
     source.undelete_disk("renamed", &UndeleteRequest { name: Some("new".to_owned()), id: None }).await.unwrap();
     source.undelete_disk("undeleted", &UndeleteRequest::default()).await.unwrap();
-    for name in ["purged", "undeleted"] {
+    for name in ["purged", "undeleted", "fork"] {
         source.purge_disk(name, None).await.unwrap();
     }
     super::collect_garbage(pair.source()).await;
