@@ -297,7 +297,7 @@ class Checker:
         calls = [call for call in self.calls[session.disk] if session.wake["end"] < call["start"] <= time]
         is_requested = any(
             call["operation"] in ("wake", "restore")
-            and call["outcome"] not in ("held_elsewhere", "content_changed", "conflict")
+            and call["outcome"] not in ("held_elsewhere", "content_changed", "conflict", "unflushed_writes", "busy")
             or (call["body"] or {}).get("request", {}).get("discard_unflushed")
             for call in calls
         ) or any(
@@ -682,7 +682,7 @@ class Checker:
                 previous[event["disk"]] = self.sessions[event["session"]]
 
     def check_unflushed_refusals(self):
-        """`unflushed_writes` needs a takeover of a host that may hold the disk, and never answers a discarding sleep."""
+        """`unflushed_writes` needs a takeover of a host that may hold the disk, and never answers a forced or discarding request."""
         for call in (call for call in self.by_type["api"] if call["outcome"] == "unflushed_writes"):
             wakes = [
                 wake for wake in self.by_type["wake"] if wake["disk"] == call["disk"] and wake["start"] < call["end"]
@@ -690,7 +690,7 @@ class Checker:
             # A wake that is in flight, or that failed, may have attached the disk to any host.
             has_other_holder = any(
                 other["operation"] == "wake"
-                and other["outcome"] not in ("ok", "held_elsewhere", "content_changed")
+                and other["outcome"] not in ("ok", "held_elsewhere", "content_changed", "unflushed_writes")
                 and wakes
                 and wakes[-1]["start"] <= other["start"] < call["end"]
                 for other in self.calls[call["disk"]]
@@ -701,7 +701,7 @@ class Checker:
             )
             if (
                 not is_explained
-                or call["operation"] == "wake"
+                or call["body"].get("request", {}).get("force")
                 or call["body"].get("request", {}).get("discard_unflushed")
             ):
                 self.add_violation("unexplained_unflushed_writes", json.dumps(call))

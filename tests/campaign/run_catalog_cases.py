@@ -97,7 +97,7 @@ async def list_undeleted_disk_by_host(cluster: Cluster, has_trigger: bool) -> An
     holder, survivor = cluster.hosts
     await create_written_disk(holder, "disk")
     await kill_holder(holder, survivor, "disk")
-    await require_success(survivor, "POST", "disks/disk/delete")
+    await require_success(survivor, "POST", "disks/disk/delete?discard_unflushed=true")
     await require_success(survivor, "POST", "disks/disk/undelete", {"name": "renamed" if has_trigger else "disk"})
     disks = [disk for disk in await list_disks(survivor) if (disk["last_holder"] or {}).get("reason") == "takeover"]
     listed_names = [disk["name"] for disk in await list_disks(survivor, f"disks?host={holder.name}")]

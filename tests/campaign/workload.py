@@ -734,16 +734,17 @@ class DiskClient:
         """Returns whether the disk was restored, which needs a takeover or a drain. Repeats an undecided restore after a sleep."""
         (snapshot_id, size), start = self.generator.choice(disk.snapshots), get_time()
         outcome, body = await self.send_probe("restore", disk, "POST", f"/snapshots/s{snapshot_id}/restore")
+        refusals = ("conflict", "unflushed_writes", "not_sent")
         if outcome == "ok":
             disk.size = size
             self.history.record(
                 "restore", disk=disk.id, snapshot=snapshot_id, body=body, start=start, session=self.session.id
             )
-        elif outcome not in ("conflict", "not_sent"):
+        elif outcome not in refusals:
             self.settled_at = start + API_TIMEOUT
             await self.sleep_disk(disk)
             await self.restore_snapshot(disk)
-        return outcome not in ("conflict", "not_sent")
+        return outcome not in refusals
 
     async def restore_snapshot(self, disk):
         snapshot_id, size = self.generator.choice(disk.snapshots)
@@ -882,6 +883,8 @@ class DiskClient:
 
         async def send_wake(host, attempt_index):
             body = {"force": is_forced or attempt_index > 12, **protocol}
+            if attempt_index > 0 and self.unflushed_refusal_count > 0 and not self.cluster.has_old_release():
+                body["discard_unflushed"] = True
             if self.generator.random() < 0.25:
                 body["on"] = host.name if excluded_host or self.generator.random() < 0.5 else "auto"
                 host = self.choose_host()

@@ -20,6 +20,15 @@ pub struct DeleteQuery {
     pub id: Option<String>,
 }
 
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiscardQuery {
+    /// Ends the guest of a holder that was taken over and does not answer, instead of failing with `unflushed_writes`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_unflushed: bool,
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PurgeRequest {
@@ -30,6 +39,9 @@ pub struct PurgeRequest {
     /// Purges the disks of this name whose heads are damaged, and no other.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub damaged: bool,
+    /// Ends the guest of a holder that was taken over and does not answer, instead of failing with `unflushed_writes`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_unflushed: bool,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
@@ -77,18 +89,24 @@ pub struct DeletedDiskPage {
 impl Client {
     /// Frees the name of a sleeping disk. The disk can be undeleted until its retention has passed.
     pub async fn delete_disk(&self, name: &str) -> Result<(), ApiError> {
-        self.get_response(self.build_disk_request(Method::POST, name, "/delete")?).await.map(drop)
+        self.delete_disk_with(name, DiscardQuery::default()).await
+    }
+
+    pub async fn delete_disk_with(&self, name: &str, query: DiscardQuery) -> Result<(), ApiError> {
+        self.get_response(self.build_disk_request(Method::POST, name, "/delete")?.query(&query)).await.map(drop)
     }
 
     /// Irreversibly deletes the deleted disk with `name` and `id`, or else the last disk to have had `name`.
     pub async fn purge_disk(&self, name: &str, id: Option<&str>) -> Result<(), ApiError> {
-        let request = PurgeRequest { id: id.map(str::to_owned), damaged: false };
-        self.get_response(self.build_disk_request(Method::POST, name, "/purge")?.json(&request)).await.map(drop)
+        self.purge_disk_with(name, &PurgeRequest { id: id.map(str::to_owned), ..PurgeRequest::default() }).await
     }
 
     pub async fn purge_damaged_heads(&self, name: &str) -> Result<(), ApiError> {
-        let request = PurgeRequest { id: None, damaged: true };
-        self.get_response(self.build_disk_request(Method::POST, name, "/purge")?.json(&request)).await.map(drop)
+        self.purge_disk_with(name, &PurgeRequest { damaged: true, ..PurgeRequest::default() }).await
+    }
+
+    pub async fn purge_disk_with(&self, name: &str, request: &PurgeRequest) -> Result<(), ApiError> {
+        self.get_response(self.build_disk_request(Method::POST, name, "/purge")?.json(request)).await.map(drop)
     }
 
     pub async fn undelete_disk(&self, name: &str, request: &UndeleteRequest) -> Result<Creation, ApiError> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::client::encode_name;
-use crate::{ApiError, Client, Creation, Disk, Labels, WakeRequest};
+use crate::{ApiError, Client, Creation, DiscardQuery, Disk, Labels, WakeRequest};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {
@@ -63,7 +63,7 @@ pub struct ForkRequest {
     /// By default, the parent's. Required if that is shared. Another needs a parent with a shared tenant, or with none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
-    /// Also wakes the disk, like a request with this body, which must not have `force`. If only the wake fails, the disk
+    /// Also wakes the disk, like a request with this body, which must not have `force` or `discard_unflushed`. If only the wake fails, the disk
     /// exists, and the request can be repeated.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wake: Option<WakeRequest>,
@@ -100,7 +100,16 @@ impl Client {
     }
 
     pub async fn restore_snapshot(&self, disk: &str, snapshot: &str) -> Result<Disk, ApiError> {
-        self.send_request(self.build_snapshot_request(Method::POST, disk, snapshot, "/restore")?).await
+        self.restore_snapshot_with(disk, snapshot, DiscardQuery::default()).await
+    }
+
+    pub async fn restore_snapshot_with(
+        &self,
+        disk: &str,
+        snapshot: &str,
+        query: DiscardQuery,
+    ) -> Result<Disk, ApiError> {
+        self.send_request(self.build_snapshot_request(Method::POST, disk, snapshot, "/restore")?.query(&query)).await
     }
 
     /// Creates the disk `name` from `disk@snapshot`. Succeeds too if it is already a fork of that snapshot.

@@ -262,6 +262,10 @@ pub struct WakeRequest {
     /// Takes the disk from the host that holds it.
     #[serde(default)]
     pub force: bool,
+    /// Ends the guest of a holder that was taken over and does not answer, instead of failing with `unflushed_writes`.
+    /// Unlike `force`, takes no disk from a host that answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_unflushed: bool,
     /// A host name, or `auto`. By default, the host that receives the request.
     #[serde(default)]
     pub on: Option<String>,

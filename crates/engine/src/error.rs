@@ -42,7 +42,8 @@ pub enum EngineError {
     Fenced(String),
     #[error(
         "disk {name} may lack writes that its guest had not flushed, because its holder {host_name} was taken over: \
-         wait for that host if it is down, or accept the last flush with `wakedisk sleep {name} --discard-unflushed`"
+         wait for that host if it is down, or end its guest with `wakedisk sleep {name} --discard-unflushed`; \
+         `wake`, `delete` and `snapshot restore` have that flag too"
     )]
     UnflushedWrites { name: DiskName, host_name: String },
     /// A running host has refused this one's request, because they differ in their token, store or use of TLS.

@@ -374,7 +374,12 @@ impl Setup {
         let is_standby = host_index >= self.get_host_count() && Some(host_index) != self.get_reader_host();
         let on = running.standby_on.clone().filter(|_| is_standby);
         let request = WakeRequest { force, on, ..self.build_wake_request() };
-        let attachment = self.get_client(host_index)?.wake_disk(name, &request).await;
+        let client = self.get_client(host_index)?;
+        let mut attachment = client.wake_disk(name, &request).await;
+        // The benchmark has killed the holder. Release 0.5.0 needs no such flag, and refuses it.
+        if attachment.as_ref().is_err_and(|error| error.kind == wakedisk_api::ErrorKind::UnflushedWrites) {
+            attachment = client.wake_disk(name, &WakeRequest { discard_unflushed: true, ..request }).await;
+        }
         let attachment = attachment.with_context(|| format!("cannot wake {name} on host {host_index}"))?;
         tracing::debug!(disk = name, host = attachment.host, "woke a disk");
         let uri = match running.relay_port {

@@ -64,12 +64,13 @@ fn classify_request(
     let mut record = find_disk(segments[0])?;
     let kind = match (request.method().as_str(), &segments[1..]) {
         ("POST", ["wake"]) => {
-            let WakeRequest { force, on, .. } = serde_json::from_slice(body).ok()?;
+            let WakeRequest { force, discard_unflushed, on, .. } = serde_json::from_slice(body).ok()?;
             let is_placed = on.as_deref() == Some(AUTO_HOST);
             if !is_placed && on.is_some_and(|name| name != host.name) {
                 return None;
             }
-            DiskRequest::Wake { mode: if force { WakeMode::Force } else { WakeMode::Normal }, is_placed }
+            let unforced_mode = if discard_unflushed { WakeMode::Normal } else { WakeMode::Lossless };
+            DiskRequest::Wake { mode: if force { WakeMode::Force } else { unforced_mode }, is_placed }
         }
         ("POST", ["sleep"]) => DiskRequest::Sleep {
             attachment_id: request.url().query_pairs().find_map(|(_, id)| id.parse().ok()),
@@ -224,7 +225,7 @@ fn begin_trace(host: &Host, record: &Arc<DiskRecord>, kind: &DiskRequest) -> Req
     };
     *trace.attempt.lock() = operation.map(|operation| record.oracle.lock().begin_attempt(operation));
     match *kind {
-        DiskRequest::Wake { mode: WakeMode::Normal, .. } => trace.wake_event = Some("wake.normal"),
+        DiskRequest::Wake { mode: WakeMode::Lossless | WakeMode::Normal, .. } => trace.wake_event = Some("wake.normal"),
         DiskRequest::Wake { mode: WakeMode::Force, .. } => trace.wake_event = Some("wake.forced"),
         DiskRequest::Resume(_) => trace.wake_event = Some("wake.resumed"),
         // A repeated sleep also reports the result of an earlier one whose caller disconnected.
@@ -268,8 +269,10 @@ fn check_result(
     ResultContext { must_exist, is_key_error }: ResultContext,
 ) -> anyhow::Result<()> {
     let edit = trace.edit.lock().take().map(OpenEdit::finish);
-    let mut may_have_effect =
-        !error.is_some_and(|error| error.message.contains("is awake on") || error.kind == ErrorKind::QuotaExceeded);
+    let mut may_have_effect = !error.is_some_and(|error| {
+        error.message.contains("is awake on")
+            || matches!(error.kind, ErrorKind::QuotaExceeded | ErrorKind::UnflushedWrites)
+    });
     match (kind, error, edit) {
         // A wake that opened the disk has ended its attempt by binding a socket.
         (DiskRequest::Wake { .. } | DiskRequest::Resume(_), None, _) => may_have_effect = false,
@@ -288,6 +291,8 @@ fn check_result(
         (DiskRequest::Wake { mode, is_placed }, Some(error), _) => {
             let is_expected = match error.kind {
                 ErrorKind::HeldElsewhere | ErrorKind::Fenced => mode != WakeMode::Force,
+                ErrorKind::UnflushedWrites => mode == WakeMode::Lossless,
+                ErrorKind::Busy => mode != WakeMode::Force && error.message.contains("has yet to resume"),
                 ErrorKind::Conflict | ErrorKind::NotFound => !must_exist,
                 ErrorKind::HostUnavailable => is_placed || host.may_refuse_wakes.load(Relaxed),
                 ErrorKind::HostUnreachable => is_placed || error.message.contains("has been replaced"),

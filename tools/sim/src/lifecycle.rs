@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::ensure;
 use az::StrictAs;
 use parking_lot::Mutex;
-use wakedisk_api::{ApiError, Client, CreateRequest, ErrorKind, ForkRequest, LabelUpdate};
+use wakedisk_api::{ApiError, Client, CreateRequest, DiscardQuery, ErrorKind, ForkRequest, LabelUpdate, PurgeRequest};
 use wakedisk_engine::{
     Engine, EngineError, ForkSpecification, FsckOptions, FsckReport, GcOptions, GcReport, ImageExport, SnapshotName,
     WakeMode,
@@ -80,6 +80,23 @@ async fn send_request<T, F: Future<Output = Result<T, ApiError>>>(
     result
 }
 
+/// Like [`send_request`], and repeats a request that fails with `unflushed_writes` with `discard_unflushed`.
+async fn send_discarding_request<T, F: Future<Output = Result<T, ApiError>>>(
+    world: &World,
+    host: &Host,
+    event: &'static str,
+    call: impl Fn(Client, DiscardQuery) -> F,
+) -> Result<T, ApiError> {
+    let send = |discard_unflushed| {
+        let call = &call;
+        send_request(world, host, event, move |client| call(client, DiscardQuery { discard_unflushed }))
+    };
+    match send(false).await {
+        Err(error) if error.kind == ErrorKind::UnflushedWrites => send(true).await,
+        result => result,
+    }
+}
+
 pub fn generate_create_request(world: &World) -> CreateRequest {
     CreateRequest { size: world.layout.get_initial_size(), labels: Default::default(), tenant: choose_tenant(world) }
 }
@@ -91,13 +108,15 @@ pub async fn create_disk(world: &World, host: &Host, record: &DiskRecord) {
 }
 
 pub async fn delete_disk(world: &World, host: &Host, record: &DiskRecord) {
-    let delete = async |client: Client| client.delete_disk(record.name.as_str()).await;
-    _ = send_request(world, host, "lifecycle.delete", delete).await;
+    let delete = |client: Client, query| async move { client.delete_disk_with(record.name.as_str(), query).await };
+    _ = send_discarding_request(world, host, "lifecycle.delete", delete).await;
 }
 
 pub async fn purge_disk(world: &World, host: &Host, record: &DiskRecord) {
-    let purge = async |client: Client| client.purge_disk(record.name.as_str(), None).await;
-    _ = send_request(world, host, "lifecycle.purge", purge).await;
+    let purge = |client: Client, DiscardQuery { discard_unflushed }| async move {
+        client.purge_disk_with(record.name.as_str(), &PurgeRequest { discard_unflushed, ..Default::default() }).await
+    };
+    _ = send_discarding_request(world, host, "lifecycle.purge", purge).await;
 }
 
 pub async fn undelete_disk(world: &World, host: &Host, record: &DiskRecord) {
@@ -185,8 +204,8 @@ pub async fn delete_snapshot(world: &World, host: &Host, snapshot: &SnapshotReco
 
 pub async fn restore_snapshot(world: &World, host: &Host, snapshot: &SnapshotRecord) -> anyhow::Result<()> {
     let (disk_name, name) = (snapshot.disk.name.as_str(), snapshot.name.as_str());
-    let restore = async |client: Client| client.restore_snapshot(disk_name, name).await;
-    snapshot.check_found(&send_request(world, host, "lifecycle.restore", restore).await)
+    let restore = |client: Client, query| async move { client.restore_snapshot_with(disk_name, name, query).await };
+    snapshot.check_found(&send_discarding_request(world, host, "lifecycle.restore", restore).await)
 }
 
 pub async fn create_fork(

@@ -120,8 +120,11 @@ pub async fn send_wake(
 async fn wake_disk(world: &World, record: &DiskRecord, force: bool) {
     if let Some((host, target)) = world.choose_host().zip(world.choose_host()) {
         let on = world.random.choose(&[None, None, None, Some(target.name.as_str()), Some(AUTO_HOST)]);
-        _ = send_wake(world, &host, record, WakeRequest { force, on: on.map(str::to_owned), ..Default::default() })
-            .await;
+        let request = WakeRequest { force, on: on.map(str::to_owned), ..Default::default() };
+        let result = send_wake(world, &host, record, request.clone()).await;
+        if result.is_err_and(|error| error.kind == ErrorKind::UnflushedWrites) {
+            _ = send_wake(world, &host, record, WakeRequest { discard_unflushed: true, ..request }).await;
+        }
     }
 }
 

@@ -11,19 +11,24 @@ use crate::util::precondition::check_disk_version;
 
 impl DiskManager {
     /// Irreversibly deletes a sleeping disk and its snapshots, or cancels an import. Forks keep the data that they need.
+    /// Ends an interrupted attachment whose holder is silent, and so is for disks without guests.
     pub async fn delete_disk(&self, name: &DiskName) -> Result<()> {
-        match self.delete_live_disk(name).await {
+        self.delete_disk_with(name, true).await
+    }
+
+    pub(super) async fn delete_disk_with(&self, name: &DiskName, may_discard_unflushed: bool) -> Result<()> {
+        match self.delete_live_disk(name, may_discard_unflushed).await {
             Err(EngineError::NotFound(_)) => self.delete_import(name).await,
             result => result,
         }
     }
 
-    pub(super) async fn delete_live_disk(&self, name: &DiskName) -> Result<()> {
+    pub(super) async fn delete_live_disk(&self, name: &DiskName, may_discard_unflushed: bool) -> Result<()> {
         let delete = |head: &mut Head| {
             protocol::head::delete_disk(head);
             Ok(())
         };
-        self.replace_content(name, true, SnapshotQuery::NONE, delete).await.map(drop)
+        self.replace_content(name, true, may_discard_unflushed, SnapshotQuery::NONE, delete).await.map(drop)
     }
 
     pub(super) async fn delete_import(&self, name: &DiskName) -> Result<()> {

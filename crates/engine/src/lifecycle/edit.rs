@@ -7,7 +7,7 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::create::check_disk_size;
-use super::interruption::InterruptionPolicy::{DiscardWrites, RequireWrites};
+use super::interruption::InterruptionPolicy::{self, DiscardWrites, RequireWrites};
 use super::release::ReleaseOptions;
 use super::suspension::check_not_suspended;
 use crate::bucket::{ContentVersion, HeadWrite, SnapshotLoad, SnapshotQuery, StoredHead};
@@ -126,11 +126,13 @@ impl DiskManager {
         &self,
         name: &DiskName,
         is_purge: bool,
+        may_discard_unflushed: bool,
         query: SnapshotQuery,
         edit: impl HeadEdit,
     ) -> Result<StoredHead> {
         let verb = if is_purge { "delete" } else { "restore" };
-        let options = ReleaseOptions { damage_policy: DamagePolicy::Ignore, is_purge, ..DiscardWrites.into() };
+        let policy = InterruptionPolicy::for_replacement(may_discard_unflushed);
+        let options = ReleaseOptions { damage_policy: DamagePolicy::Ignore, is_purge, ..policy.into() };
         self.edit_sleeping_disk(name, verb, options, query, edit).await
     }
 

@@ -18,6 +18,15 @@ pub(crate) enum InterruptionPolicy {
     DiscardWrites,
     /// Like `DiscardWrites`, but fails instead of discarding them, unless the head shows that there are none.
     RequireWrites,
+    /// Like `RequireWrites`, but also fails if there are none. For operations that refuse an awake disk.
+    RequireEnd,
+}
+
+impl InterruptionPolicy {
+    /// Returns the policy of a delete or a restore. Neither silence nor a refused connection shows that a guest has ended.
+    pub(super) fn for_replacement(may_discard_unflushed: bool) -> Self {
+        if may_discard_unflushed { Self::DiscardWrites } else { Self::RequireEnd }
+    }
 }
 
 impl DiskManager {
@@ -39,8 +48,13 @@ impl DiskManager {
         let name = stored.key.name.clone();
         if self.recoverer.can_reattach(&last).await {
             Err(EngineError::HeldElsewhere { name, holder: last.holder.into() })
-        } else if policy == InterruptionPolicy::RequireWrites && !stored.head.is_quiesced {
+        } else if policy != InterruptionPolicy::DiscardWrites && !stored.head.is_quiesced {
             Err(EngineError::UnflushedWrites { name, host_name: last.holder.host_name })
+        } else if policy == InterruptionPolicy::RequireEnd {
+            Err(EngineError::Conflict(format!(
+                "disk {name} is awake on host {}, which was taken over and may still resume it; sleep it first",
+                last.holder.host_name
+            )))
         } else {
             check_request_scope(&*self.environment)
         }

@@ -209,8 +209,19 @@ impl DiskManager {
         retry_without_pages(query, edit).await.map(drop)
     }
 
-    /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept.
+    /// [`Self::restore_snapshot_with`] for a disk without a guest.
     pub async fn restore_snapshot(&self, disk_name: &DiskName, name: &SnapshotName) -> Result<DiskInfo> {
+        self.restore_snapshot_with(disk_name, name, true).await
+    }
+
+    /// Gives a sleeping disk the content and size of one of its snapshots. All snapshots are kept. Refuses an interrupted
+    /// attachment unless `may_discard_unflushed`.
+    pub async fn restore_snapshot_with(
+        &self,
+        disk_name: &DiskName,
+        name: &SnapshotName,
+        may_discard_unflushed: bool,
+    ) -> Result<DiskInfo> {
         let (query, replacement) = (SnapshotQuery::from_name(name), self.generate_attachment());
         let (disk, name, previous_nonce) = (disk_name.clone(), name.clone(), Arc::new(OnceLock::new()));
         let admission = Admission::new(&self.quotas, disk_name);
@@ -227,7 +238,7 @@ impl DiskManager {
             protocol::head::restore_snapshot(head, id, replacement);
             Ok(())
         };
-        let edit = |query| self.replace_content(disk_name, false, query, restore.clone());
+        let edit = |query| self.replace_content(disk_name, false, may_discard_unflushed, query, restore.clone());
         let stored = admission.run_edit(|| retry_without_pages(query.clone(), edit)).await?;
         Ok(DiskInfo::from(&stored))
     }

@@ -34,7 +34,7 @@ impl DiskManager {
         Ok(DiskInfo::from(&stored.await?))
     }
 
-    /// Fails if another host has suspended `head`. This host resumes its disks before it serves a wake of them, so
+    /// Fails if another host has suspended `head`. This host serves no wake of a disk that it has yet to resume, so
     /// one that it still finds suspended has lost its write journal, as after a reboot.
     pub(super) fn check_not_suspended_elsewhere(&self, name: &DiskName, head: &Head) -> Result<()> {
         match &head.suspended_by {

@@ -10,7 +10,7 @@ use wakedisk_store::Class;
 
 use super::DiskManager;
 use super::create::Creation;
-use super::interruption::InterruptionPolicy::DiscardWrites;
+use super::interruption::InterruptionPolicy;
 use crate::bucket::{ClaimOutcome, SnapshotQuery, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol;
@@ -31,11 +31,17 @@ fn refuse_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> EngineErr
 }
 
 impl DiskManager {
-    /// Frees the name of a sleeping disk, and retains the disk for `delete_retention`. Cancels an import.
+    /// [`Self::soft_delete_disk_with`] for a disk without a guest.
     pub async fn soft_delete_disk(&self, name: &DiskName) -> Result<()> {
+        self.soft_delete_disk_with(name, true).await
+    }
+
+    /// Frees the name of a sleeping disk, and retains the disk for `delete_retention`. Cancels an import. Refuses an
+    /// interrupted attachment unless `may_discard_unflushed`.
+    pub async fn soft_delete_disk_with(&self, name: &DiskName, may_discard_unflushed: bool) -> Result<()> {
         let (deleted_at, retention) = (self.environment.get_unix_time().as_secs(), self.config.gc.delete_retention);
         if retention == Duration::ZERO {
-            return self.delete_disk(name).await;
+            return self.delete_disk_with(name, may_discard_unflushed).await;
         }
         let delete = move |head: &mut Head| {
             if head.state == DiskState::Live {
@@ -43,8 +49,9 @@ impl DiskManager {
             }
             Ok(())
         };
+        let options = InterruptionPolicy::for_replacement(may_discard_unflushed).into();
         // The disk's records are needed: an undelete must not return it without an acknowledged flush.
-        match self.edit_sleeping_disk(name, "delete", DiscardWrites.into(), SnapshotQuery::NONE, delete).await {
+        match self.edit_sleeping_disk(name, "delete", options, SnapshotQuery::NONE, delete).await {
             Err(EngineError::NotFound(_)) => self.delete_import(name).await,
             Err(EngineError::Damaged(cause)) => {
                 Err(EngineError::Damaged(format!("cannot retain disk {name}, so it can only be purged: {cause}")))
@@ -53,13 +60,24 @@ impl DiskManager {
         }
     }
 
-    /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes the last disk to have had
-    /// `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk.
+    /// [`Self::purge_disk_with`] for a disk without a guest.
     pub async fn purge_disk(&self, name: &DiskName, id: Option<DiskId>) -> Result<()> {
+        self.purge_disk_with(name, id, true).await
+    }
+
+    /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes the last disk to have had
+    /// `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk. Refuses an
+    /// interrupted attachment unless `may_discard_unflushed`.
+    pub async fn purge_disk_with(
+        &self,
+        name: &DiskName,
+        id: Option<DiskId>,
+        may_discard_unflushed: bool,
+    ) -> Result<()> {
         if id.is_some() {
             return self.purge_head(self.find_deleted_disk(name, id, None).await?).await;
         }
-        let import_result = match self.delete_live_disk(name).await {
+        let import_result = match self.delete_live_disk(name, may_discard_unflushed).await {
             Err(EngineError::NotFound(_)) => self.delete_import(name).await,
             result => return result,
         };

@@ -24,7 +24,9 @@ use crate::util::tenant_scope::check_head_tenant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeMode {
-    /// Refuses a disk that another host holds.
+    /// Refuses a disk that another host holds, or whose former holder may have writes that the store lacks.
+    Lossless,
+    /// Refuses a disk that another host holds or can re-attach. Discards the unflushed writes of a silent former holder.
     Normal,
     /// Takes the disk from its holder.
     Force,
@@ -242,17 +244,24 @@ impl Wake<'_> {
 
     async fn wait_for_release(&mut self) -> Result<StoredHead> {
         let Self { manager, name, mode, expected_version, .. } = *self;
-        let policy = InterruptionPolicy::DiscardWrites;
+        let policy = if mode == WakeMode::Lossless {
+            InterruptionPolicy::RequireWrites
+        } else {
+            InterruptionPolicy::DiscardWrites
+        };
         let options = ReleaseOptions { is_forced: mode == WakeMode::Force, expected_version, ..policy.into() };
         let result = match mode {
-            WakeMode::Normal => {
+            WakeMode::Lossless | WakeMode::Normal => {
                 let result = manager.ensure_released(name, options).await;
                 result.and_then(|stored| manager.check_not_suspended_elsewhere(name, &stored.head).map(|()| stored))
             }
             WakeMode::Force => manager.wait_for_release(name, options, &mut self.progress).await,
         };
         result.map_err(|error| match error {
-            EngineError::HeldElsewhere { .. } | EngineError::Suspended(_) | EngineError::PreconditionFailed(_)
+            EngineError::HeldElsewhere { .. }
+            | EngineError::Suspended(_)
+            | EngineError::PreconditionFailed(_)
+            | EngineError::UnflushedWrites { .. }
                 if self.may_have_landed =>
             {
                 EngineError::Fenced(format!("this host may have held the disk briefly, but now {error}"))

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ErrorKind, IoTotals, Limits};
+use wakedisk_api::{ApiError, ErrorKind, IoTotals, Limits};
 use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, LogId, RequestScope, check_tenant};
 use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
@@ -43,6 +43,8 @@ pub struct Exports {
     pub incoming_attachments: Mutex<BTreeSet<AttachmentId>>,
     /// The attachments whose journals this process has listed, and has neither resumed nor refused yet.
     pub pending_resumptions: Mutex<BTreeSet<AttachmentId>>,
+    /// Why the latest attempt for each of those was postponed.
+    pub postponement_causes: Mutex<BTreeMap<AttachmentId, ApiError>>,
     pub journal_budget: Arc<Budget>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
@@ -102,6 +104,7 @@ impl Exports {
             open_permits: Arc::new(tokio::sync::Semaphore::new(sockets.get_max_concurrent_opens())),
             journal_budget: Budget::new(config.journal_size),
             pending_resumptions: Mutex::default(),
+            postponement_causes: Mutex::default(),
             config,
             engine,
             sockets,

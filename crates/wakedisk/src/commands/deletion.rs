@@ -1,7 +1,9 @@
 //! `delete`, `undelete` and `list-deleted`.
 
 use serde::Serialize;
-use wakedisk_api::{Client, Creation, DeletedDisk, DeletedDiskPage, UndeleteRequest, format_size};
+use wakedisk_api::{
+    Client, Creation, DeletedDisk, DeletedDiskPage, DiscardQuery, PurgeRequest, UndeleteRequest, format_size,
+};
 
 use super::Action;
 use super::disks::format_damaged_names;
@@ -25,16 +27,19 @@ pub struct DeleteArgs {
     /// Purge the disks of that name whose heads are damaged instead. Their data stays in the store
     #[arg(long, requires = "purge", conflicts_with = "id")]
     damaged: bool,
+    /// If the holder was taken over and does not answer, end its guest instead of failing
+    #[arg(long, conflicts_with_all = ["id", "damaged"])]
+    discard_unflushed: bool,
 }
 
 impl Action for DeleteArgs {
     type Output = Deletion;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Deletion> {
+        let (id, damaged, discard_unflushed) = (self.id.clone(), self.damaged, self.discard_unflushed);
         match self.purge {
-            true if self.damaged => client.purge_damaged_heads(&self.name).await?,
-            true => client.purge_disk(&self.name, self.id.as_deref()).await?,
-            false => client.delete_disk(&self.name).await?,
+            true => client.purge_disk_with(&self.name, &PurgeRequest { id, damaged, discard_unflushed }).await?,
+            false => client.delete_disk_with(&self.name, DiscardQuery { discard_unflushed }).await?,
         }
         Ok(Deletion { deleted: self.name.clone() })
     }

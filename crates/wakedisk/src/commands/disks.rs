@@ -114,6 +114,7 @@ impl WakeFlags {
         let limits = self.limits.to_limits();
         WakeRequest {
             force: false,
+            discard_unflushed: false,
             on: self.on.clone(),
             protocol: self.protocol,
             write_cache: self.write_cache,
@@ -143,6 +144,9 @@ pub struct WakeArgs {
     /// Take the disk from the host that holds it, even if that host does not answer
     #[arg(long)]
     force: bool,
+    /// If the holder was taken over and does not answer, end its guest instead of failing
+    #[arg(long)]
+    discard_unflushed: bool,
     #[command(flatten)]
     flags: WakeFlags,
 }
@@ -151,7 +155,8 @@ impl Action for WakeArgs {
     type Output = Attachment;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Attachment> {
-        let request = WakeRequest { force: self.force, ..self.flags.to_request() };
+        let request =
+            WakeRequest { force: self.force, discard_unflushed: self.discard_unflushed, ..self.flags.to_request() };
         Ok(client.wake_disk(&self.name, &request).await?)
     }
 

@@ -4,7 +4,9 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use wakedisk_api::{Client, Disk, DiskState, Snapshot, SnapshotList, SnapshotRequest, format_size, parse_size};
+use wakedisk_api::{
+    Client, DiscardQuery, Disk, DiskState, Snapshot, SnapshotList, SnapshotRequest, format_size, parse_size,
+};
 
 use super::deletion::Deletion;
 use super::{Action, ClientCommand};
@@ -165,13 +167,17 @@ pub struct RestoreSnapshotArgs {
     /// The disk, and the snapshot to return it to
     #[arg(value_name = "DISK@SNAPSHOT")]
     path: SnapshotPath,
+    /// If the holder was taken over and does not answer, end its guest instead of failing
+    #[arg(long)]
+    discard_unflushed: bool,
 }
 
 impl Action for RestoreSnapshotArgs {
     type Output = Disk;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Disk> {
-        Ok(client.restore_snapshot(&self.path.disk, &self.path.snapshot).await?)
+        let query = DiscardQuery { discard_unflushed: self.discard_unflushed };
+        Ok(client.restore_snapshot_with(&self.path.disk, &self.path.snapshot, query).await?)
     }
 
     fn format_output(&self, disk: &Disk) -> String {

@@ -67,7 +67,8 @@ async fn routes_of_the_first_release_take_no_input_that_it_would_ignore() {
         ("put", "/v1/disks/{name}/size", true, &[]),
         ("put", "/v1/disks/{name}/snapshots/{snapshot}", false, &[]),
         ("delete", "/v1/disks/{name}/snapshots/{snapshot}", false, &[]),
-        ("post", "/v1/disks/{name}/snapshots/{snapshot}/restore", false, &[]),
+        // Releases without this parameter always do what it permits.
+        ("post", "/v1/disks/{name}/snapshots/{snapshot}/restore", false, &["discard_unflushed"]),
         ("post", "/v1/disks/{name}/snapshots/{snapshot}/forks", true, &[]),
         ("post", "/v1/host/drain", false, &[]),
         ("delete", "/v1/host/drain", false, &[]),

@@ -369,7 +369,7 @@ async fn restart_keeps_a_write_journal_until_its_key_returns_or_is_destroyed() {
     let is_awake =
         async || peer.client().get_disk_status("disk").await.unwrap().disk.state == wakedisk_api::DiskState::Awake;
     wait_until("the takeover", async || !is_awake().await).await;
-    run_client(&fixture, 0, "delete disk --purge");
+    run_client(&fixture, 0, "delete disk --purge --discard-unflushed");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -408,7 +408,12 @@ async fn restart_without_key(fixture: &Fixture, names: &[&str]) -> (Bytes, Bytes
 async fn guests_that_wait_for_their_key_block_neither_a_purge_nor_a_drain() {
     let fixture = start_fixture(create_config(2)).await;
     let ((data, record), host) = (restart_without_key(&fixture, &["purged", "kept"]).await, fixture.get_host(0));
-    run_client(&fixture, 1, "delete purged --purge");
+    for host_index in [0, 1] {
+        for command_line in ["delete purged --purge", "delete purged"] {
+            assert!(!run_command(&mut build_command(&fixture, host_index, command_line)).status.success());
+        }
+    }
+    run_client(&fixture, 1, "delete purged --purge --discard-unflushed");
     wait_until("the removal of one journal", async || host.list_journals().len() == 1).await;
     assert_fails_with(&mut build_command(&fixture, 0, "drain"), "--discard-unflushed");
     assert_eq!(host.list_journals().len(), 1);
@@ -428,7 +433,7 @@ async fn drain_removes_the_journal_of_a_disk_that_was_purged_after_a_refused_dra
     let fixture = start_fixture(create_config(2)).await;
     restart_without_key(&fixture, &["purged"]).await;
     assert_fails_with(&mut build_command(&fixture, 0, "drain"), "--discard-unflushed");
-    run_client(&fixture, 1, "delete purged --purge");
+    run_client(&fixture, 1, "delete purged --purge --discard-unflushed");
     run_client(&fixture, 0, "drain");
     assert_eq!(fixture.get_host(0).list_journals().len(), 0);
 }

@@ -126,10 +126,16 @@ impl Guests {
             write_cache: protocol == Protocol::File && !self.is_write_through(disk, protocol),
             ..WakeRequest::default()
         };
-        let result = self.host.get_client().wake_disk(&format_disk_name(disk), &request).await;
+        let (client, name) = (self.host.get_client(), format_disk_name(disk));
+        let mut result = client.wake_disk(&name, &request).await;
+        if !force && result.as_ref().is_err_and(|error| error.kind == ErrorKind::UnflushedWrites) {
+            result = client.wake_disk(&name, &WakeRequest { discard_unflushed: true, ..request }).await;
+        }
         let outcome = match &result {
             Ok(_) => CallOutcome::Succeeded { is_host_unchanged: true },
-            Err(error) if error.kind == ErrorKind::HeldElsewhere && !force => CallOutcome::Refused,
+            Err(error) if matches!(error.kind, ErrorKind::HeldElsewhere | ErrorKind::Busy) && !force => {
+                CallOutcome::Refused
+            }
             // Another wake has defeated this one, and that one explains the end of the earlier guest.
             Err(error) if error.kind == ErrorKind::Fenced => CallOutcome::Refused,
             Err(error) if error.kind == ErrorKind::HostUnavailable && !is_previous_release => CallOutcome::Refused,

@@ -28,7 +28,7 @@ use super::record::{Entry, RecordStream};
 const INITIAL_SIZE: u64 = 1 << 30;
 const BLOCK_COUNT: usize = 4;
 /// Only these may fail with `unflushed_writes`.
-const VERBS_THAT_NEED_WRITES: [&str; 3] = ["sleep", "resize", "snapshot_create"];
+const VERBS_THAT_NEED_WRITES: [&str; 7] = ["sleep", "resize", "snapshot_create", "wake", "restore", "delete", "purge"];
 const SNAPSHOT_NAMES: [&str; 2] = ["a", "b"];
 const LABEL_KEY: &str = "step";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -213,6 +213,8 @@ impl Operator {
                 }
                 Err(ApiError { kind: Timeout | HostUnreachable, .. }) => self.stream.add_count("operator_timeout"),
                 Err(ApiError { kind: Conflict | Fenced | HeldElsewhere | HostUnavailable | Store, .. }) => {}
+                // The host has yet to resume the disk.
+                Err(ApiError { kind: ErrorKind::Busy, .. }) if verb == "wake" => {}
                 Err(ApiError { kind: ErrorKind::UnflushedWrites, .. }) if VERBS_THAT_NEED_WRITES.contains(&verb) => {
                     self.discard_writes_of_ended_guest(&client).await
                 }

@@ -37,6 +37,8 @@ pub struct MockSocket {
     /// The encoded description of the disk that was suspended last.
     pub preserved_description: Mutex<String>,
     pub journals: Mutex<BTreeMap<AttachmentId, wakedisk_journal::MemoryStorage>>,
+    /// While this is set, no journal can be opened.
+    pub journal_error: Mutex<Option<&'static str>>,
     pub size_announcement_count: Mutex<usize>,
 }
 
@@ -101,6 +103,7 @@ impl Sockets for MockSockets {
     }
 
     async fn open_journal(&self, id: AttachmentId, _: usize) -> anyhow::Result<Option<Box<dyn Storage>>> {
+        self.0.journal_error.lock().map_or(Ok(()), |message| Err(anyhow::anyhow!(message)))?;
         Ok(self.0.journals.lock().get(&id).map(|storage| Box::new(storage.clone()) as _))
     }
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ApiError, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, WakeRequest};
+use wakedisk_api::{
+    ApiError, DiscardQuery, DiskState, DrainQuery, ErrorKind, ExportRequest, ForkRequest, Limits, PurgeRequest,
+    WakeRequest,
+};
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::Disk;
 use wakedisk_store::StoreError;
@@ -118,6 +121,50 @@ async fn requests_that_need_the_writes_of_a_paused_holder_fail_until_it_returns(
     client.create_snapshot("disk", "new").await.unwrap();
     assert_snapshot_has_write(&peer, "new").await;
     disk.flush().await.unwrap();
+}
+
+/// Sends a wake, a restore, a delete or a purge of `disk`.
+async fn send_ending_request(host: &Host, verb: &str, discard_unflushed: bool) -> Option<ErrorKind> {
+    let (client, query) = (&host.client, DiscardQuery { discard_unflushed });
+    get_error_kind(match verb {
+        "wake" => client.wake_disk("disk", &WakeRequest { discard_unflushed, ..Default::default() }).await.map(drop),
+        "restore" => client.restore_snapshot_with("disk", "base", query).await.map(drop),
+        "delete" => client.delete_disk_with("disk", query).await,
+        _ => client.purge_disk_with("disk", &PurgeRequest { discard_unflushed, ..Default::default() }).await,
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_discard_unflushed_lets_a_wake_restore_or_delete_end_the_guest_of_a_silent_holder() {
+    for verb in ["wake", "restore", "delete", "purge"] {
+        let [holder, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&holder).await;
+        holder.process.pause();
+        wait_for_takeover(&peer).await;
+        assert_eq!(send_ending_request(&peer, verb, false).await, Some(ErrorKind::UnflushedWrites), "verb={verb}");
+        holder.process.resume();
+        disk.flush().await.unwrap();
+        assert!(send_ending_request(&peer, verb, true).await.is_some(), "verb={verb}");
+
+        holder.process.pause();
+        wait_for_takeover(&peer).await;
+        assert_eq!(send_ending_request(&peer, verb, true).await, None, "verb={verb}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quiesced_disk_of_a_silent_holder_wakes_but_needs_a_sleep_before_a_restore_or_delete() {
+    let [holder, peer] = Cluster::default().start_hosts().await;
+    let disk = create_written_disk(&holder).await;
+    disk.flush().await.unwrap();
+    disk.record_disconnection();
+    sleep(Duration::from_secs(5)).await;
+    holder.process.pause();
+    wait_for_takeover(&peer).await;
+    for verb in ["restore", "delete", "purge"] {
+        assert_eq!(send_ending_request(&peer, verb, false).await, Some(ErrorKind::Conflict), "verb={verb}");
+    }
+    assert_eq!(send_ending_request(&peer, "wake", false).await, None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -169,6 +169,26 @@ async fn resumption_that_a_drain_refused_follows_its_undo() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn wake_fails_with_the_cause_of_a_postponed_resumption_and_then_returns_its_attachment() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    let (attachment_id, Host { daemon, client, .. }) = (host.create_suspended_disk("disk", DISK_SIZE).await, &host);
+    *host.socket.journal_error.lock() = Some("too many open files");
+    resume_exports(daemon.exports.clone()).await.unwrap().await;
+    for discard_unflushed in [false, true] {
+        let error =
+            client.wake_disk("disk", &WakeRequest { discard_unflushed, ..Default::default() }).await.unwrap_err();
+        assert!(error.kind == ErrorKind::Busy && error.message.contains("too many open files"), "{error:?}");
+    }
+    assert_eq!(get_error_kind(client.purge_disk("disk", None).await), Some(ErrorKind::Conflict));
+    client.create_disk("other", DISK_SIZE).await.unwrap();
+    client.wake_disk("other", &WakeRequest::default()).await.unwrap();
+
+    *host.socket.journal_error.lock() = None;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(client.wake_disk("disk", &WakeRequest::default()).await.unwrap().id, attachment_id.to_string());
+}
+
+#[tokio::test(start_paused = true)]
 async fn sleep_of_another_attachment_on_the_holder_of_a_purged_disk_reaches_the_new_disk() {
     let cluster = Cluster::default();
     let [holder, peer] = start_fast_hosts(&cluster).await;

@@ -7,8 +7,8 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, ErrorKind, PurgeRequest,
-    UndeleteRequest,
+    ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, DiscardQuery, ErrorKind,
+    PurgeRequest, UndeleteRequest,
 };
 use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError};
 
@@ -54,11 +54,15 @@ fn redact_error(error: HostError, principal: &Principal, kind: ErrorKind, messag
 /// Delete a sleeping disk and its snapshots
 ///
 /// The name is free at once. The disk can be undeleted for 24 hours by default. Its forks are not affected.
-#[utoipa::path(post, path = "/v1/disks/{name}/delete", tag = "disks", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/disks/{name}/delete", tag = "disks", params(("name" = String, Path), DiscardQuery),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
-async fn delete_disk(State(daemon): State<Arc<Daemon>>, NamePath(name): NamePath) -> HostResult<StatusCode> {
+async fn delete_disk(
+    State(daemon): State<Arc<Daemon>>,
+    NamePath(name): NamePath,
+    QueryParameters(query): QueryParameters<DiscardQuery>,
+) -> HostResult<StatusCode> {
     refuse_used_replica(&daemon, &name).await?;
-    daemon.run_with_timeout(daemon.engine.soft_delete_disk(&name)).await?;
+    daemon.run_with_timeout(daemon.engine.soft_delete_disk_with(&name, query.discard_unflushed)).await?;
     tracing::info!(disk = %name, "disk was deleted");
     Ok(StatusCode::NO_CONTENT)
 }
@@ -73,11 +77,11 @@ async fn purge_disk(
     NamePath(name): NamePath,
     origin: Origin,
     Extension(principal): Extension<Principal>,
-    JsonBody(PurgeRequest { id, damaged }): JsonBody<PurgeRequest>,
+    JsonBody(PurgeRequest { id, damaged, discard_unflushed }): JsonBody<PurgeRequest>,
 ) -> HostResult<StatusCode> {
     refuse_used_replica(&daemon, &name).await?;
     match (id.map(parse_disk_id).transpose()?, damaged) {
-        (id, false) => daemon.run_with_timeout(purge_or_forward(&daemon, &name, id, origin)).await?,
+        (id, false) => daemon.run_with_timeout(purge_or_forward(&daemon, &name, id, discard_unflushed, origin)).await?,
         (None, true) if Restrictions::get_current().version().is_some() => {
             return Err(HostError::invalid_argument(
                 "a damaged head has no version: send a deadline with damaged=true",
@@ -98,8 +102,14 @@ async fn purge_disk(
 
 /// A disk whose guest waits for its key cannot be slept first. Only the host from which it was taken over can tell whether
 /// it still serves that guest, or has restarted and waits to resume it.
-async fn purge_or_forward(daemon: &Daemon, name: &DiskName, id: Option<DiskId>, origin: Origin) -> HostResult<()> {
-    let result = daemon.engine.purge_disk(name, id).await;
+async fn purge_or_forward(
+    daemon: &Daemon,
+    name: &DiskName,
+    id: Option<DiskId>,
+    discard_unflushed: bool,
+    origin: Origin,
+) -> HostResult<()> {
+    let result = daemon.engine.purge_disk_with(name, id, discard_unflushed).await;
     if matches!(result, Err(EngineError::Conflict(_)))
         && !origin.is_forwarded
         && let Ok(info) = daemon.engine.get_disk_info(name).await
@@ -110,7 +120,8 @@ async fn purge_or_forward(daemon: &Daemon, name: &DiskName, id: Option<DiskId>, 
         && host.api_url == holder.api_url
     {
         let (client, id) = (daemon.get_forwarding_client(&host.api_url, log_id)?, id.map(|id| id.to_string()));
-        return client.purge_disk(name.as_str(), id.as_deref()).await.map_err(HostError::from_listed_host);
+        let request = PurgeRequest { id, damaged: false, discard_unflushed };
+        return client.purge_disk_with(name.as_str(), &request).await.map_err(HostError::from_listed_host);
     }
     Ok(result?)
 }
@@ -128,8 +139,10 @@ async fn delete_or_purge_disk(
     QueryParameters(DeleteQuery { purge, id }): QueryParameters<DeleteQuery>,
 ) -> HostResult<StatusCode> {
     match (purge, id) {
-        (true, id) => purge_disk(daemon, name, origin, principal, JsonBody(PurgeRequest { id, damaged: false })).await,
-        (false, None) => delete_disk(daemon, name).await,
+        (true, id) => {
+            purge_disk(daemon, name, origin, principal, JsonBody(PurgeRequest { id, ..PurgeRequest::default() })).await
+        }
+        (false, None) => delete_disk(daemon, name, QueryParameters(DiscardQuery::default())).await,
         (false, Some(_)) => Err(HostError::invalid_argument("id is valid only with purge=true")),
     }
 }

@@ -77,8 +77,8 @@ fn parse_request(
     if let Some(wake) = &request.wake {
         daemon.exports.rate_quotas.check_limits(&name, tenant.as_ref(), wake.limits)?;
         wake.if_content_version.as_deref().map(str::parse::<ContentVersion>).transpose()?;
-        if wake.force {
-            return Err(HostError::invalid_argument("the `wake` of a fork cannot have `force`"));
+        if wake.force || wake.discard_unflushed {
+            return Err(HostError::invalid_argument("the `wake` of a fork cannot have `force` or `discard_unflushed`"));
         }
     }
     Ok(ForkSpecification {

@@ -7,13 +7,13 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Disk, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
+use wakedisk_api::{ApiError, DiscardQuery, Disk, ResizeRequest, Snapshot, SnapshotList, SnapshotRequest};
 use wakedisk_engine::{DiskName, SnapshotInfo};
 
 use super::Routes;
 use super::backup::refuse_used_replica;
 use super::disks::describe_disk;
-use super::extract::{JsonBody, NamePath, Origin, PathSegments, parse_name};
+use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_name};
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
 use crate::error::HostResult;
@@ -133,11 +133,16 @@ async fn delete_snapshot(
 
 /// Give a sleeping disk the content and size of a snapshot
 #[utoipa::path(post, path = "/v1/disks/{name}/snapshots/{snapshot}/restore", tag = "snapshots",
-    params(("name" = String, Path), ("snapshot" = String, Path)),
+    params(("name" = String, Path), ("snapshot" = String, Path), DiscardQuery),
     responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
-async fn restore_snapshot(State(daemon): State<Arc<Daemon>>, path: SnapshotPath) -> HostResult<Json<Disk>> {
+async fn restore_snapshot(
+    State(daemon): State<Arc<Daemon>>,
+    path: SnapshotPath,
+    QueryParameters(query): QueryParameters<DiscardQuery>,
+) -> HostResult<Json<Disk>> {
     let (disk, snapshot) = parse_snapshot_path(path)?;
-    let info = daemon.run_with_timeout(daemon.engine.restore_snapshot(&disk, &snapshot)).await?;
+    let info =
+        daemon.run_with_timeout(daemon.engine.restore_snapshot_with(&disk, &snapshot, query.discard_unflushed)).await?;
     tracing::info!(%disk, %snapshot, "disk was restored");
     Ok(Json(describe_disk(info)))
 }

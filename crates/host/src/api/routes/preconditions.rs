@@ -21,8 +21,8 @@ use crate::error::{HostError, HostResult};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Destruction {
     Never,
-    /// Only with this query parameter or body field.
-    WithFlag(&'static str),
+    /// Only with one of these query parameters or body fields.
+    WithFlag(&'static [&'static str]),
     Always,
 }
 
@@ -46,11 +46,11 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
     match (method.as_str(), path.strip_prefix("/v1/disks/{name}").unwrap_or(path)) {
         ("DELETE", "") | ("POST", "/delete" | "/purge" | "/snapshots/{snapshot}/restore") => (Always, DiskVersion),
         ("DELETE", "/snapshots/{snapshot}") => (Always, SnapshotVersion),
-        ("POST", "/wake") => (WithFlag("force"), DiskVersion),
-        ("POST", "/sleep") => (WithFlag("discard_unflushed"), Attachment),
-        ("POST", "/accept-checkpoint") => (WithFlag("discard_flushes"), Unsupported),
-        ("POST", "/v1/hosts/{host}/drain") => (WithFlag("discard_unflushed"), Unsupported),
-        ("POST", "/v1/fsck") => (WithFlag("release_pins"), Unsupported),
+        ("POST", "/wake") => (WithFlag(&["force", "discard_unflushed"]), DiskVersion),
+        ("POST", "/sleep") => (WithFlag(&["discard_unflushed"]), Attachment),
+        ("POST", "/accept-checkpoint") => (WithFlag(&["discard_flushes"]), Unsupported),
+        ("POST", "/v1/hosts/{host}/drain") => (WithFlag(&["discard_unflushed"]), Unsupported),
+        ("POST", "/v1/fsck") => (WithFlag(&["release_pins"]), Unsupported),
         // These add data, change only metadata, or delete only garbage.
         ("PUT", "" | "/size" | "/limits" | "/snapshots/{snapshot}" | "/v1/hosts/{host}/cordon")
         | ("PATCH", "/labels")
@@ -69,15 +69,15 @@ pub fn get_route_policy(method: &Method, path: &str) -> (Destruction, Preconditi
     }
 }
 
-/// Returns `request`, and whether it has `flag` with any value but false.
-async fn read_flag(request: Request, query: &[(String, String)], flag: &str) -> HostResult<(Request, bool)> {
+/// Returns `request`, and whether it has one of `flags` with any value but false.
+async fn read_flag(request: Request, query: &[(String, String)], flags: &[&str]) -> HostResult<(Request, bool)> {
     let (parts, body) = request.into_parts();
     let body = Bytes::from_request(Request::new(body), &()).await;
     let body = body.map_err(|error| HostError::invalid_argument(error.body_text()))?;
     // The handler refuses a body that is not JSON.
-    let is_in_body =
-        serde_json::from_slice::<Value>(&body).is_ok_and(|json| json.get(flag).is_some_and(|value| value != false));
-    let is_in_query = query.iter().any(|(name, value)| name == flag && value != "false");
+    let is_in_body = serde_json::from_slice::<Value>(&body)
+        .is_ok_and(|json| flags.iter().filter_map(|flag| json.get(flag)).any(|value| value != false));
+    let is_in_query = query.iter().any(|(name, value)| flags.contains(&name.as_str()) && value != "false");
     Ok((Request::from_parts(parts, Body::from(body)), is_in_body || is_in_query))
 }
 
@@ -98,7 +98,11 @@ fn parse_precondition(request: &Request, version: &str, kind: PreconditionKind) 
 }
 
 fn refuse_unguarded_request(request: &Request, destruction: Destruction, kind: PreconditionKind) -> HostError {
-    let flag = if let Destruction::WithFlag(flag) = destruction { format!(" with {flag}") } else { String::new() };
+    let flag = if let Destruction::WithFlag(flags) = destruction {
+        format!(" with {}", flags.join(" or "))
+    } else {
+        String::new()
+    };
     let precondition = match kind {
         PreconditionKind::Unsupported => String::new(),
         PreconditionKind::DiskVersion => format!("the disk's `version` in the header {VERSION_HEADER}, or "),
@@ -129,7 +133,7 @@ pub async fn require_precondition(
         || request.headers().contains_key(DEADLINE_HEADER)
         || kind == PreconditionKind::Attachment && query.iter().any(|(name, _)| name == "attachment");
     let (request, is_refused) = match destruction {
-        Destruction::WithFlag(flag) if !is_guarded => read_flag(request, &query, flag).await?,
+        Destruction::WithFlag(flags) if !is_guarded => read_flag(request, &query, flags).await?,
         _ => (request, destruction == Destruction::Always && !is_guarded),
     };
     if is_refused {

@@ -11,15 +11,20 @@ use super::{DropGuard, ExportSource, Exports};
 use crate::error::{HostError, HostResult};
 use crate::export::Phase;
 use crate::export::limiter::merge_limits;
+use crate::export::resumption::check_no_pending_resumption;
 use crate::sockets::SocketOptions;
 
 impl Exports {
     /// Wakes the disk `name` on this host, whatever `request.on` says.
     pub async fn wake_disk(self: &Arc<Self>, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
-        let WakeRequest { force, limits, .. } = *request;
+        let WakeRequest { force, discard_unflushed, limits, .. } = *request;
         let expected_version = request.if_content_version.as_deref().map(str::parse).transpose()?;
         let request = request.clone();
-        let mode = if force { WakeMode::Force } else { WakeMode::Normal };
+        let mode = match (force, discard_unflushed) {
+            (true, _) => WakeMode::Force,
+            (false, true) => WakeMode::Normal,
+            (false, false) => WakeMode::Lossless,
+        };
         self.run_exclusively(name, async move |this, name| {
             let start = Instant::now();
             let is_repeated = this.get_export(&name).is_some();
@@ -27,6 +32,7 @@ impl Exports {
             let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
             if this.get_export(&name).is_none() {
                 this.check_sockets().await?;
+                check_no_pending_resumption(&this, &name, force).await?;
             }
             let disk = if is_repeated && let Some(disk) = this.engine.repeat_wake(&name, expected_version).await? {
                 disk
