@@ -46,6 +46,7 @@ pub use self::labels::check_labels;
 pub use self::lost_log::{FlushLoss, TakeoverState};
 pub(crate) use self::resumption::resume_disk;
 pub use self::snapshots::{MAX_NAMED_SNAPSHOT_COUNT, SnapshotInfo};
+pub use self::undelete::describe_missing_deleted_disk;
 pub use self::usage::{ContentUsage, DiskUsage, UsageCursor, UsagePage, UsageScan};
 pub use self::wake::WakeMode;
 use crate::bucket::{DescriptorStore, FormatGate, HeadIndex, HeadStore, HolderEntryGuard};

@@ -16,18 +16,27 @@ use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::protocol::soft_deletion::{self, LinkState};
 use crate::quota::Admission;
-use crate::util::precondition::check_disk_version;
+use crate::util::precondition::{check_disk_version, get_expected_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 use crate::util::tenant_scope::check_head_tenant;
 
 /// The incarnations of a name that are read at once, newest first.
 const INCARNATIONS_PER_BATCH: usize = 16;
 
+/// Returns the message of the error for a deleted disk that is not retained. It names no other disk.
+pub fn describe_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> String {
+    let cause = "it may have been purged or undeleted";
+    match id {
+        Some(id) => format!("no deleted disk {name} with the id {id} is retained; {cause}"),
+        None => format!(
+            "no deleted disk {name} is retained as the last one of that name; {cause}. An older one needs the id from \
+             `wakedisk list-deleted`"
+        ),
+    }
+}
+
 fn refuse_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> EngineError {
-    let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
-    EngineError::NotFound(format!(
-        "no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted"
-    ))
+    EngineError::NotFound(describe_missing_deleted_disk(name, id))
 }
 
 impl DiskManager {
@@ -65,8 +74,8 @@ impl DiskManager {
         self.purge_disk_with(name, id, true).await
     }
 
-    /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes the last disk to have had
-    /// `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk. Refuses an
+    /// Irreversibly deletes the soft-deleted disk with `name` and `id`. Without `id`, deletes only the last disk or
+    /// import to have had `name`, whether it is live or soft-deleted. A repetition therefore never reaches an older disk. Refuses an
     /// interrupted attachment unless `may_discard_unflushed`.
     pub async fn purge_disk_with(
         &self,
@@ -77,18 +86,21 @@ impl DiskManager {
         if id.is_some() {
             return self.purge_head(self.find_deleted_disk(name, id, None).await?).await;
         }
-        let import_result = match self.delete_live_disk(name, may_discard_unflushed).await {
-            Err(EngineError::NotFound(_)) => self.delete_import(name).await,
+        match self.delete_disk_with(name, may_discard_unflushed).await {
+            Err(EngineError::NotFound(_)) => {}
             result => return result,
-        };
+        }
         let result = match self.find_last_disk(name).await? {
             Some(stored) if stored.head.state == DiskState::SoftDeleted => self.purge_head(stored).await,
-            _ => import_result,
+            Some(stored) if stored.head.was_never_live && stored.key.incarnation > 0 => {
+                Err(refuse_missing_deleted_disk(name, None))
+            }
+            _ => Err(EngineError::from_missing_disk(name)),
         };
         // An undelete or a create may have moved the name's last disk between the reads above.
         let has_disk = |StoredHead { head, .. }: StoredHead| match head.state {
             DiskState::Moved => head.destination.is_some_and(|destination| destination.name == *name),
-            state => state != DiskState::Deleted,
+            state => !matches!(state, DiskState::Deleted | DiskState::Creating),
         };
         if matches!(result, Err(EngineError::NotFound(_))) && self.find_last_disk(name).await?.is_some_and(has_disk) {
             return Err(EngineError::Conflict(format!(
@@ -98,13 +110,15 @@ impl DiskManager {
         result
     }
 
-    /// Returns the newest incarnation of `name` that is or was a disk.
+    /// Returns the newest incarnation of `name`, apart from the reservations of undeletes. A failed import or fork counts,
+    /// since the caller may mean that, unless the request has a version, which identifies the disk.
     async fn find_last_disk(&self, name: &DiskName) -> Result<Option<StoredHead>> {
         let requester = Class::Control.into();
         for key in self.heads.list_incarnations(requester, name).await?.iter().rev() {
             let stored = self.heads.read_existing_head(requester, key).await?;
             check_request_scope(&*self.environment)?;
-            if !stored.head.was_never_live {
+            let is_skipped = get_expected_version().is_some() || stored.head.get_undelete_source().is_some();
+            if !(stored.head.was_never_live && is_skipped) {
                 return Ok(Some(stored));
             }
         }
@@ -160,7 +174,7 @@ impl DiskManager {
     }
 
     /// Returns the newest incarnation of `name` that matches `id` and is soft-deleted, or its live head if it has been
-    /// undeleted as `new_name`.
+    /// undeleted as `new_name`. Without `id`, only the name's last deleted disk matches.
     async fn find_deleted_disk(
         &self,
         name: &DiskName,
@@ -191,6 +205,11 @@ impl DiskManager {
                 };
                 if is_candidate && id.is_none_or(|id| id == stored.head.id) {
                     return Ok(stored);
+                }
+                let was_deleted =
+                    stored.key != *key || stored.head.state != DiskState::Live && !stored.head.was_never_live;
+                if id.is_none() && was_deleted {
+                    return Err(refuse_missing_deleted_disk(name, None));
                 }
             }
         }

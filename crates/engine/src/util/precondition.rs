@@ -6,7 +6,7 @@ use super::request_scope::RequestScope;
 pub use super::version::{DiskVersion, Precondition};
 use crate::error::{EngineError, Result};
 
-fn get_expected_version() -> Option<DiskVersion> {
+pub(crate) fn get_expected_version() -> Option<DiskVersion> {
     match RequestScope::get_current().precondition? {
         Precondition::Disk(version) => Some(version),
         Precondition::Snapshot(_) => None,

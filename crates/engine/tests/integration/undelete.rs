@@ -110,7 +110,7 @@ async fn distinguishes_the_deleted_disks_of_a_reused_name() {
     host.collect_garbage().await;
 
     host.engine.undelete_disk(&name, Some(deleted[0].id), &parse_name("first")).await.unwrap();
-    undelete_disk(&host, "disk", "disk").await.unwrap();
+    host.engine.undelete_disk(&name, Some(deleted[2].id), &name).await.unwrap();
     cluster.assert_content("first", &images[0]).await;
     cluster.assert_content("disk", &images[2]).await;
     assert_eq!(count_deleted_disks(&host).await, 0);
@@ -370,22 +370,46 @@ async fn collection_does_not_report_the_absent_destination_of_an_undelete_as_dam
 }
 
 #[tokio::test(start_paused = true)]
-async fn purge_skips_the_imports_that_followed_a_deleted_disk() {
+async fn undelete_by_name_never_returns_a_disk_older_than_the_last_deleted_one() {
+    for (cluster, is_purged) in
+        [false, true].into_iter().flat_map(|is_purged| create_clusters().map(|cluster| (cluster, is_purged)))
+    {
+        let (host, ..) = create_deleted_disk(&cluster).await;
+        host.create_filled_disk("disk", 1).await;
+        soft_delete_disk(&host, "disk").await;
+        undelete_disk(&host, "disk", "rescue").await.unwrap();
+        if is_purged {
+            host.engine.purge_disk(&parse_name("rescue"), None).await.unwrap();
+        }
+        let new_name = if is_purged { "rescue" } else { "disk" };
+        assert!(matches!(undelete_disk(&host, "disk", new_name).await, Err(EngineError::NotFound(_))));
+
+        host.create_filled_disk("disk", 1).await;
+        host.engine.purge_disk(&parse_name("disk"), None).await.unwrap();
+        assert!(matches!(undelete_disk(&host, "disk", "disk").await, Err(EngineError::NotFound(_))));
+        assert_eq!(count_deleted_disks(&host).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_an_import_keeps_the_deleted_disks_of_its_name() {
     for is_import_collected in [false, true] {
         let (cluster, name) = (Cluster::default(), parse_name("disk"));
         let (host, ..) = create_deleted_disk(&cluster).await;
-        host.create_filled_disk("disk", 1).await;
+        let image = host.create_filled_disk("disk", 1).await;
         soft_delete_disk(&host, "disk").await;
         let import = host.engine.begin_import(&name, DISK_SIZE).await.unwrap();
         if is_import_collected {
             import.cancel().await.unwrap();
             host.collect_garbage().await;
         }
-        host.engine.purge_disk(&name, None).await.unwrap();
-        assert_eq!(count_deleted_disks(&host).await, 1);
+        assert_eq!(host.engine.purge_disk(&name, None).await.is_ok(), !is_import_collected);
+        assert_eq!(count_deleted_disks(&host).await, 2);
         host.collect_garbage().await;
         assert!(matches!(host.engine.purge_disk(&name, None).await, Err(EngineError::NotFound(_))));
-        assert_eq!(count_deleted_disks(&host).await, 1, "the repeated purge reached an older disk");
+        assert_eq!(count_deleted_disks(&host).await, 2, "the repeated purge reached an older disk");
+        undelete_disk(&host, "disk", "disk").await.unwrap();
+        cluster.assert_content("disk", &image).await;
     }
 }
 

@@ -10,7 +10,7 @@ use wakedisk_api::{
     ApiError, Creation, DeleteQuery, DeletedDisk, DeletedDiskPage, DeletedDiskQuery, DiscardQuery, ErrorKind,
     PurgeRequest, UndeleteRequest,
 };
-use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError};
+use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError, describe_missing_deleted_disk};
 
 use super::Routes;
 use super::backup::refuse_used_replica;
@@ -163,10 +163,7 @@ async fn undelete_disk(
     let id = request.id.map(parse_disk_id).transpose()?;
     let creation =
         daemon.run_with_timeout(daemon.engine.undelete_disk(&name, id, &new_name)).await.map_err(|error| {
-            let qualifier = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
-            let message =
-                format!("no deleted disk {name}{qualifier} is retained; it may have been purged or undeleted");
-            redact_error(error, &principal, ErrorKind::NotFound, message)
+            redact_error(error, &principal, ErrorKind::NotFound, describe_missing_deleted_disk(&name, id))
         })?;
     tracing::info!(disk = %new_name, previous_name = %name, "disk was undeleted");
     Ok(Json(describe_creation(creation)))
