@@ -199,7 +199,8 @@ class Fleet:
             if disk["export"] is not None:
                 query = f"attachment={disk['export']['attachment']}"
                 disk = self.api.send_request("POST", f"{path}/sleep?{query}")
-            self.api.send_request("POST", f"{path}/delete", version=disk["version"])
+            path += "/delete?discard_unflushed=true"
+            self.api.send_request("POST", path, version=disk["version"])
         except ApiError as error:
             # An earlier attempt may have deleted it.
             if error.kind != "not_found":
@@ -223,7 +224,8 @@ class Fleet:
         if previous["state"] == "asleep":
             # A guest can outlive its attachment, and `start` would have no effect.
             self.stop_previous_guest(previous)
-        body, version = {"on": "auto"}, previous["version"]
+        # This control plane boots a new guest instead of waiting for a silent host.
+        body, version = {"on": "auto", "discard_unflushed": True}, previous["version"]
         attachment = self.api.send_request("POST", f"{path}/wake", body, version)
         is_continued = attachment["id"] == get_attachment_id(previous)
         if previous["state"] != "asleep" and not is_continued:
