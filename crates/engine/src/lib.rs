@@ -33,7 +33,8 @@ pub use lifecycle::{
     Catalog, ContentUsage, Creation, DeletedDiskInfo, DeletedDiskPage, DiskFilter, DiskManager, DiskPage,
     DiskSpecification, DiskUsage, FinalizeReport, FlushLoss, ForkSpecification, HandoverTarget, HostInfo, ImageExport,
     Import, InheritedSnapshot, MAX_NAMED_SNAPSHOT_COUNT, MAX_TRANSFER_SIZE, MovedHead, ReceivingLog, SnapshotInfo,
-    TakeoverInfo, TakeoverState, UsageCursor, UsagePage, UsageScan, WakeMode, check_labels, describe_missing_deleted_disk,
+    TakeoverInfo, TakeoverState, UsageCursor, UsagePage, UsageScan, WakeMode, check_labels,
+    describe_missing_deleted_disk,
 };
 pub use log::LogServerInfo;
 pub use metrics::{Metric, MetricKind};

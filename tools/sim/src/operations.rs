@@ -99,15 +99,21 @@ fn choose_target(world: &World, existing: &Arc<DiskRecord>) -> Arc<DiskRecord> {
     if is_new { world.add_disk() } else { existing.clone() }
 }
 
-/// Sends a wake to `host`, which passes it on if `on` selects another host.
+/// Sends a wake to `host`, which passes it on if `on` selects another host. Repeats it with `discard_unflushed` if needed.
 pub async fn send_wake(
     world: &World,
     host: &Host,
     record: &DiskRecord,
     request: WakeRequest,
 ) -> Result<Attachment, ApiError> {
-    let attachment =
-        world.call_api(host, async |client: Client| client.wake_disk(record.name.as_str(), &request).await).await?;
+    let send = |discard_unflushed| {
+        let request = WakeRequest { discard_unflushed, ..request.clone() };
+        world.call_api(host, async move |client: Client| client.wake_disk(record.name.as_str(), &request).await)
+    };
+    let attachment = match send(false).await {
+        Err(error) if error.kind == ErrorKind::UnflushedWrites => send(true).await?,
+        result => result?,
+    };
     let expected_host = request.on.as_ref().unwrap_or(&host.name);
     if expected_host != AUTO_HOST && *expected_host != attachment.host {
         world.report_failure(record, format!("a wake on {expected_host} returned host {}", attachment.host));
@@ -121,10 +127,7 @@ async fn wake_disk(world: &World, record: &DiskRecord, force: bool) {
     if let Some((host, target)) = world.choose_host().zip(world.choose_host()) {
         let on = world.random.choose(&[None, None, None, Some(target.name.as_str()), Some(AUTO_HOST)]);
         let request = WakeRequest { force, on: on.map(str::to_owned), ..Default::default() };
-        let result = send_wake(world, &host, record, request.clone()).await;
-        if result.is_err_and(|error| error.kind == ErrorKind::UnflushedWrites) {
-            _ = send_wake(world, &host, record, WakeRequest { discard_unflushed: true, ..request }).await;
-        }
+        _ = send_wake(world, &host, record, request).await;
     }
 }
 

@@ -415,7 +415,8 @@ async fn purge_of_a_damaged_head_keeps_the_disk_whose_undelete_it_preempted() {
         }
         flip_bit(&cluster, "heads/disk/00000001");
         host.engine.purge_damaged_heads(&name).await.unwrap();
-        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+        let id = host.engine.catalog.list_deleted_disks(None).await.unwrap().disks[0].id;
+        host.engine.undelete_disk(&name, Some(id), &name).await.unwrap();
         image.assert_equal(&*host.wake_disk("disk").await).await;
     }
 }

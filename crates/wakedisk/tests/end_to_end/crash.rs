@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::RngCore;
-use wakedisk_api::{DiscardQuery, Attachment, Limits, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, DiscardQuery, Limits, Protocol, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::reconnect::URI_PREFIX;
 use wakedisk_block::BlockDevice;
@@ -223,7 +223,9 @@ async fn refuses_a_guest_whose_disk_was_changed_but_not_one_that_was_only_taken_
         fixture.wake_disk("other", 1, true).await;
         let query = DiscardQuery { discard_unflushed: true };
         match operation {
-            "wake" => drop(peer.wake_disk(name, &WakeRequest { discard_unflushed: true, ..Default::default() }).await.unwrap()),
+            "wake" => drop(
+                peer.wake_disk(name, &WakeRequest { discard_unflushed: true, ..Default::default() }).await.unwrap(),
+            ),
             "sleep" => drop(peer.sleep_or_discard_unflushed(name).await.unwrap()),
             "restore" => drop(peer.restore_snapshot_with(name, "snapshot", query).await.unwrap()),
             "delete" => peer.delete_disk_with(name, query).await.unwrap(),

@@ -220,7 +220,10 @@ async fn flush_survives_the_loss_of_its_host_while_its_key_is_missing() {
     assert_eq!(read_json(&mut build_command(&fixture, 1, "fsck --verify-data"))["keyless_disk_count"], 1);
 
     key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
-    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake disk --discard-unflushed")).status.success()).await;
+    wait_until("a wake", async || {
+        run_command(&mut build_command(&fixture, 1, "wake disk --discard-unflushed")).status.success()
+    })
+    .await;
     fixture.take_over(&guests[..1], 1).await;
 }
 
@@ -244,7 +247,10 @@ async fn flush_without_its_key_survives_the_loss_of_its_host_and_then_of_all_log
     wait_until("the end of the takeover", async || run_client(&fixture, 1, "status disk").contains("key store")).await;
     fixture.cluster.log_servers().iter().for_each(|server| server.destroy().unwrap());
     key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
-    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake disk --discard-unflushed")).status.success()).await;
+    wait_until("a wake", async || {
+        run_command(&mut build_command(&fixture, 1, "wake disk --discard-unflushed")).status.success()
+    })
+    .await;
     fixture.take_over(&guests[..1], 1).await;
 }
 
@@ -424,7 +430,10 @@ async fn guests_that_wait_for_their_key_block_neither_a_purge_nor_a_drain() {
 
     let key_store = fixture.cluster.get_key_store_access().connect().unwrap();
     key_store.put("tenants/acme", vec![record], PutCondition::Absent).await.unwrap();
-    wait_until("a wake", async || run_command(&mut build_command(&fixture, 1, "wake kept --discard-unflushed")).status.success()).await;
+    wait_until("a wake", async || {
+        run_command(&mut build_command(&fixture, 1, "wake kept --discard-unflushed")).status.success()
+    })
+    .await;
     assert_eq!(connect_disk(&fixture, "kept", 1).await.read(0, data.len()).await.unwrap(), data);
 }
 

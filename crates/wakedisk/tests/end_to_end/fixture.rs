@@ -78,9 +78,15 @@ impl Fixture {
         self.cluster.get_store_control().expect("the store is a dev-store")
     }
 
+    /// Also ends the guest of a holder that was taken over and is silent.
     pub async fn wake_disk(&self, name: &str, host_index: usize, force: bool) -> AwakeDisk {
         let request = WakeRequest { force, ..Default::default() };
-        let attachment = self.get_host(host_index).client().wake_disk(name, &request).await.unwrap();
+        let client = self.get_host(host_index).client().clone();
+        let mut result = client.wake_disk(name, &request).await;
+        if !force && result.as_ref().is_err_and(|error| error.kind == wakedisk_api::ErrorKind::UnflushedWrites) {
+            result = client.wake_disk(name, &WakeRequest { discard_unflushed: true, ..request }).await;
+        }
+        let attachment = result.unwrap();
         AwakeDisk { name: name.to_owned(), host_index, epoch: attachment.epoch, uri: attachment.uri }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use az::StrictAs;
-use wakedisk_api::{DiskState, ErrorKind, SleepQuery, WakeRequest};
+use wakedisk_api::{DiscardQuery, DiskState, ErrorKind, SleepQuery, WakeRequest};
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
 use wakedisk_dev_store::{Fault, FaultKind};
@@ -160,9 +160,10 @@ async fn sleep_on_a_stale_holder_resolves_the_name_again() {
     holder.pause().unwrap();
     wait_for_recovery(&fixture, 1).await;
     holder.resume().unwrap();
-    peer.client().delete_disk("recreated").await.unwrap();
+    peer.client().delete_disk_with("recreated", DiscardQuery { discard_unflushed: true }).await.unwrap();
     let later_guest = fixture.create_guest("recreated", 1).await;
-    let later_attachment = peer.client().wake_disk("moved", &WakeRequest::default()).await.unwrap();
+    let request = WakeRequest { discard_unflushed: true, ..WakeRequest::default() };
+    let later_attachment = peer.client().wake_disk("moved", &request).await.unwrap();
     let query = SleepQuery { attachment: Some(later_attachment.id), ..SleepQuery::default() };
     let stale_query = SleepQuery { attachment: Some(attachment.id.clone()), ..SleepQuery::default() };
 

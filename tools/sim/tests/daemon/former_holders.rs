@@ -24,7 +24,7 @@ fn get_error_kind<T>(result: Result<T, ApiError>) -> Option<ErrorKind> {
 }
 
 async fn wake_disk(host: &Host, name: &str) -> Arc<Disk> {
-    host.client.wake_disk(name, &WakeRequest::default()).await.unwrap();
+    host.client.wake_disk(name, &WakeRequest { discard_unflushed: true, ..Default::default() }).await.unwrap();
     host.daemon.engine.get_open_disk(&name.parse().unwrap()).unwrap()
 }
 
@@ -186,7 +186,7 @@ async fn holder_that_cannot_write_to_the_store_does_not_block_a_wake() {
     create_written_disk(&holder).await;
     holder.connection.set_interceptor(|request| (request.method == Method::Put).then_some(Fault::LoseRequest));
     pause_until_takeover(&holder, &peer).await;
-    assert_eq!(peer.client.wake_disk("disk", &WakeRequest::default()).await.unwrap().host, peer.daemon.name);
+    wake_disk(&peer, "disk").await;
 }
 
 #[tokio::test(start_paused = true)]
