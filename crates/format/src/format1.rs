@@ -234,6 +234,8 @@ fn convert_snapshot((snapshot, sequence): (Snapshot, u64)) -> Result<crate::Snap
         previous_manifest: None,
         content_id: None,
         expires_at: None,
+        expiry_clock_id: None,
+        expiry_clock_time: 0,
         fork_depth: 0,
         id: convert_id(snapshot.id),
         name: snapshot.name.map(convert_name).transpose()?,

@@ -54,7 +54,7 @@ pub struct Snapshot {
     pub sequence: u64,
     /// `None` marks the snapshot as deleted, irreversibly. It stays a GC root until no pin claims it.
     pub name: Option<SnapshotName>,
-    /// Unix seconds; only displayed.
+    /// Unix seconds.
     pub created_at: u64,
     pub size: u64,
     pub generation: u64,
@@ -63,13 +63,21 @@ pub struct Snapshot {
     pub previous_manifest: Option<ManifestRef>,
     /// `None` if a release before 0.3.0 created the snapshot.
     pub content_id: Option<ContentId>,
-    /// The Unix second from which GC deletes the snapshot.
+    /// The Unix second from which GC deletes the snapshot, once GC's own clock has also reached `expiry_clock_time`.
     pub expires_at: Option<u64>,
+    /// The id of the [`GcClock`](crate::GcClock) to which `expiry_clock_time` refers. Releases before 0.6.0 drop both.
+    pub expiry_clock_id: Option<u64>,
+    pub expiry_clock_time: u64,
     /// That of its disk.
     pub fork_depth: u64,
 }
 
 impl Snapshot {
+    /// A host with a wrong wall clock shifts both ends alike.
+    pub fn get_lifetime(&self) -> Option<std::time::Duration> {
+        self.expires_at.map(|expires_at| std::time::Duration::from_secs(expires_at.saturating_sub(self.created_at)))
+    }
+
     /// Returns whether the snapshot has a manifest that only its pins can need.
     pub fn is_awaiting_release(&self) -> bool {
         self.name.is_none() || self.previous_manifest.is_some()

@@ -68,6 +68,8 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
     let create_snapshot = |id: u128, name| Snapshot {
         content_id: id.is_multiple_of(2).then_some(content_id),
         expires_at: id.is_multiple_of(2).then_some(17),
+        expiry_clock_id: id.is_multiple_of(2).then_some(23),
+        expiry_clock_time: 29,
         previous_manifest: id.is_multiple_of(2).then(ManifestRef::default),
         id: id.into(),
         sequence: 13,

@@ -45,6 +45,7 @@ struct Shared {
     random: Random,
     started_at: Instant,
     boot_time_at_start: Duration,
+    wall_clock_offset_seconds: Mutex<i64>,
     crash: CancellationToken,
     span: tracing::Span,
     scheduling: Mutex<Scheduling>,
@@ -64,12 +65,17 @@ impl Process {
         Self::with_options(seed, ProcessOptions::default())
     }
 
+    pub fn set_wall_clock_offset(&self, seconds: i64) {
+        *self.0.wall_clock_offset_seconds.lock() = seconds;
+    }
+
     /// The process's tasks run in the current tracing span.
     pub fn with_options(seed: u64, options: ProcessOptions) -> Self {
         let (random, now) = (Random::new(seed), Instant::now());
         Self(Arc::new(Shared {
             options,
             boot_time_at_start: random.draw_duration(0..1_000_000_000),
+            wall_clock_offset_seconds: Mutex::default(),
             random,
             started_at: now,
             crash: CancellationToken::new(),
@@ -152,7 +158,8 @@ impl Environment for Process {
     }
 
     fn get_unix_time(&self) -> Duration {
-        Duration::from_secs(1_800_000_000) + self.get_boot_time()
+        Duration::from_secs(1_800_000_000u64.strict_add_signed(*self.0.wall_clock_offset_seconds.lock()))
+            + self.get_boot_time()
     }
 
     fn generate_random(&self) -> u64 {

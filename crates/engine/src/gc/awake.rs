@@ -290,8 +290,8 @@ impl<'a> AwakeDiskCollector<'a> {
     async fn collect_head(&mut self, head: &mut Head) -> Result<()> {
         let (context, collector) = (self.context, self.context.collector);
         *head = self.load_head().await?;
-        if let Some(now) = context.find_due_expiry(head) {
-            self.disk.edit_roots(move |head| protocol::head::mark_expired_snapshots(head, now)).await?;
+        if let Some(expiry) = context.find_due_expiry(head).await {
+            self.disk.edit_roots(move |head| expiry.apply_to(head)).await?;
             *head = self.load_head().await?;
         }
         self.drop_released_snapshots(head).await?;
@@ -498,8 +498,8 @@ impl GcContext<'_> {
             self.charge_operations(1).await;
             let stored = self.collector.heads.read_existing_head(self.get_requester(), disk.key()).await?;
             let mut head = self.load_all_snapshots(stored).await?.head;
-            if let Some(now) = self.find_due_expiry(&head) {
-                let edit = disk.edit_roots(move |head| protocol::head::mark_expired_snapshots(head, now));
+            if let Some(expiry) = self.find_due_expiry(&head).await {
+                let edit = disk.edit_roots(move |head| expiry.apply_to(head));
                 let Ok(stored) = timeout(EXPIRY_TIMEOUT, edit).await else { return report_timeout() };
                 head = self.load_all_snapshots(stored?).await?.head;
             }

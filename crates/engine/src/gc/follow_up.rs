@@ -104,7 +104,9 @@ impl Collector {
         }
         if let Some(expires_at) = follow_up.next_expiry {
             entry.expires_at = delays.is_empty().then_some(expires_at);
-            delays.push(Duration::from_secs(expires_at).saturating_sub(self.environment.get_unix_time()));
+            let delay = Duration::from_secs(expires_at).saturating_sub(self.environment.get_unix_time());
+            // A snapshot that is due may still wait for GC's clock.
+            delays.extend(Some(delay).filter(|delay| !delay.is_zero() || !follow_up.is_pending));
         }
         if let Some(delay) = delays.into_iter().min() {
             self.queue.defer_entry(entry, delay);

@@ -1,23 +1,43 @@
 //! What ends with time: the retention of soft-deleted disks, snapshots with an expiry, and abandoned creations.
 //!
-//! No wall clock decides a purge. Collectors measure for how long a head has been deleted with the same retention.
+//! No wall clock decides a purge or an expiry. Collectors measure for how long a head has been deleted with the same retention.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wakedisk_format::{DiskState, Head};
+use wakedisk_format::{DiskState, Head, Snapshot};
 use wakedisk_store::ETag;
 
+use super::timers::hash_version;
 use super::{DiskOutcome, GcContext, PUT_COST};
 use crate::bucket::{ClaimOutcome, HeadStore, StoredHead};
 use crate::error::Result;
 use crate::protocol;
+use crate::protocol::expiry::{ExpiryEdit, has_lifetime_passed};
 
 impl GcContext<'_> {
-    /// Returns the current Unix second if a snapshot of `head` has expired. A soft-deleted disk keeps all of its own.
-    pub(super) fn find_due_expiry(self, head: &Head) -> Option<u64> {
+    /// Returns what has to change in the snapshots of `head` that are due. A soft-deleted disk keeps all of its own.
+    pub(super) async fn find_due_expiry(self, head: &Head) -> Option<ExpiryEdit> {
         let now = self.collector.environment.get_unix_time().as_secs();
-        let is_due = protocol::head::find_next_expiry(head).is_some_and(|expires_at| expires_at <= now);
-        (is_due && head.state == DiskState::Live).then_some(now)
+        let is_due = |snapshot: &&Snapshot| snapshot.name.is_some() && snapshot.expires_at.is_some_and(|at| at <= now);
+        let due_snapshots: Vec<_> = head.snapshots.iter().filter(is_due).collect();
+        if head.state != DiskState::Live || due_snapshots.is_empty() {
+            return None;
+        }
+        let clock = self.collector.queue.clock.get_reading().await.get_current_clock();
+        let mut edit = ExpiryEdit { clock, expired_ids: BTreeSet::new(), unmeasured_ids: BTreeSet::new() };
+        for snapshot in due_snapshots {
+            // The clock stands still while no host collects by itself, so requested passes measure too.
+            let version_hash = hash_version("snapshot", &ETag(snapshot.id.to_string()));
+            let observed_age = self.collector.state.timers.observe_version(version_hash, Duration::ZERO);
+            if has_lifetime_passed(snapshot, &edit.clock) || Some(observed_age) >= snapshot.get_lifetime() {
+                edit.expired_ids.insert(snapshot.id);
+                continue;
+            }
+            edit.unmeasured_ids.extend((snapshot.expiry_clock_id != Some(edit.clock.id)).then_some(snapshot.id));
+            self.update_follow_up(|follow_up| follow_up.is_pending = true);
+        }
+        (!edit.expired_ids.is_empty() || !edit.unmeasured_ids.is_empty()).then_some(edit)
     }
 
     /// Cancels `stored` if it has been `Creating` and unchanged for the grace period. Commits a linked reservation at once.

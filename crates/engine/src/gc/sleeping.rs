@@ -161,9 +161,9 @@ impl GcContext<'_> {
             }
         }
         *stored = self.load_all_snapshots(stored.clone()).await?;
-        let Some(now) = self.find_due_expiry(&stored.head) else { return Ok(true) };
+        let Some(expiry) = self.find_due_expiry(&stored.head).await else { return Ok(true) };
         let mut head = stored.head.clone();
-        protocol::head::mark_expired_snapshots(&mut head, now);
+        expiry.apply_to(&mut head);
         self.swap_head(stored, head).await
     }
 

@@ -15,7 +15,7 @@ use crate::error::{EngineError, Result};
 use crate::protocol;
 use crate::quota::Admission;
 use crate::util::precondition::check_snapshot_version;
-use crate::util::request_scope::RequestScope;
+use crate::util::request_scope::{RequestScope, run_until_request_end};
 
 /// These bound the memory of listing, GC and fsck, which read all snapshots of a disk. Neither refuses an export.
 pub const MAX_NAMED_SNAPSHOT_COUNT: u64 = 10_000;
@@ -116,8 +116,13 @@ impl DiskManager {
             disk.wait_for_chain_compaction().await;
         }
         let (disk, created_at) = (disk_name.clone(), self.environment.get_unix_time().as_secs());
-        // `created_at` is rounded down, and a snapshot must not expire early.
-        let expires_at = lifetime.map(|lifetime| lifetime.as_secs().saturating_add(created_at + 1));
+        let expiry = match lifetime {
+            Some(lifetime) => {
+                let reading = run_until_request_end(self.heads.gc_queue.clock.get_reading()).await?;
+                Some((lifetime, reading.get_current_clock()))
+            }
+            None => None,
+        };
         let (query, has_name) = (SnapshotQuery::new(&[id], name.as_ref()), name.is_some());
         let add = move |head: &mut Head| {
             if head.find_snapshot(id).is_some() {
@@ -135,7 +140,9 @@ impl DiskManager {
                 return Err(refuse_snapshot_over_limit(&disk));
             }
             protocol::head::add_snapshot(head, id, name.clone(), created_at);
-            protocol::head::set_snapshot_expiry(head, id, expires_at);
+            if let Some((lifetime, clock)) = &expiry {
+                protocol::expiry::set_snapshot_expiry(head, id, *lifetime, clock);
+            }
             Ok(())
         };
         let options = ReleaseOptions { is_repetition_unsafe: true, ..policy.into() };

@@ -430,16 +430,10 @@ pub(crate) fn add_snapshot(head: &mut Head, id: SnapshotId, name: Option<Snapsho
         previous_manifest: None,
         content_id: None,
         expires_at: None,
+        expiry_clock_id: None,
+        expiry_clock_time: 0,
         fork_depth: head.fork_depth,
     });
-}
-
-/// Is combined with the [`add_snapshot`] of `id`.
-pub(crate) fn set_snapshot_expiry(head: &mut Head, id: SnapshotId, expires_at: Option<u64>) {
-    head.snapshots
-        .iter_mut()
-        .filter(|snapshot| snapshot.id == id)
-        .for_each(|snapshot| snapshot.expires_at = expires_at);
 }
 
 pub(crate) fn set_labels(head: &mut Head, labels: Labels) {
@@ -454,12 +448,6 @@ pub(crate) fn mark_snapshot(head: &mut Head, id: SnapshotId) {
 /// Returns the Unix second at which the first of the named snapshots in `head` expires.
 pub(crate) fn find_next_expiry(head: &Head) -> Option<u64> {
     head.snapshots.iter().filter(|snapshot| snapshot.name.is_some()).filter_map(|snapshot| snapshot.expires_at).min()
-}
-
-/// Applies [`mark_snapshot`] to each snapshot that has expired by `unix_seconds`.
-pub(crate) fn mark_expired_snapshots(head: &mut Head, unix_seconds: u64) {
-    let expired = head.snapshots.iter_mut().filter(|snapshot| snapshot.expires_at.is_some_and(|at| at <= unix_seconds));
-    expired.for_each(|snapshot| snapshot.name = None);
 }
 
 /// Replacements of runs and history pages by others with the same content.

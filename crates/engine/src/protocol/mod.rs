@@ -6,6 +6,7 @@
 //! that fail, so a violation refuses the swap, and does not panic.
 
 pub(crate) mod descriptor;
+pub(crate) mod expiry;
 pub(crate) mod head;
 mod head_check;
 mod lease;

@@ -123,6 +123,48 @@ async fn fork_of_the_current_content_has_unflushed_writes_and_leaves_no_snapshot
 }
 
 #[tokio::test(start_paused = true)]
+async fn wrong_wall_clock_does_not_shorten_the_lifetime_of_a_snapshot() {
+    const OFFSET_SECONDS: i64 = 40 * 86_400;
+    let lifetime = 8 * GcConfig::default().pass_interval;
+    for (is_awake, is_ahead) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let host = cluster.start_collecting_host().await;
+        host.create_filled_disk("disk", 1).await;
+        if is_awake {
+            host.wake_disk("disk").await;
+        }
+        host.process.set_wall_clock_offset(if is_ahead { 0 } else { -OFFSET_SECONDS });
+        host.engine.create_expiring_snapshot(&name, &parse_name("weekly"), Some(lifetime)).await.unwrap();
+        host.process.set_wall_clock_offset(if is_ahead { OFFSET_SECONDS } else { 0 });
+        host.collect_garbage().await;
+        for (duration, expected_count) in [(lifetime * 7 / 8, 1), (lifetime * 3 / 8, 0)] {
+            tokio::time::sleep(duration).await;
+            let count = list_snapshot_names(&host, "disk").await.len();
+            assert_eq!(count, expected_count, "is_awake={is_awake} is_ahead={is_ahead}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn due_snapshot_without_a_time_on_the_clock_expires_a_lifetime_later_despite_restarts() {
+    let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+    let (mut host, lifetime) = (cluster.start_collecting_host().await, 8 * GcConfig::default().pass_interval);
+    host.create_filled_disk("disk", 1).await;
+    host.engine.create_expiring_snapshot(&name, &parse_name("weekly"), Some(lifetime)).await.unwrap();
+    let mut head = wakedisk_format::Head::decode(key, &cluster.store.get_object(key).unwrap()).unwrap();
+    let snapshot = &mut head.snapshots[0];
+    (snapshot.created_at, snapshot.expires_at, snapshot.expiry_clock_id) = (0, Some(lifetime.as_secs()), None);
+    cluster.store.set_object(key, Some(head.encode(key)));
+    for expected_count in [1, 1, 1, 0] {
+        host.process.crash();
+        host = cluster.start_collecting_host().await;
+        host.collect_garbage().await;
+        tokio::time::sleep(lifetime * if expected_count == 1 { 1 } else { 3 } / 4).await;
+        assert_eq!(list_snapshot_names(&host, "disk").await.len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn background_collection_deletes_expired_snapshots_but_not_their_forks() {
     let cluster = Cluster::default();
     let host = cluster.start_collecting_host().await;

@@ -119,6 +119,8 @@ define_message!(Snapshot => SnapshotMessage {
     #[prost(message, optional, tag = "9")] content_id: Option<ContentIdMessage>,
     #[prost(uint64, optional, tag = "10")] expires_at: Option<u64>,
     #[prost(uint64, tag = "11")] fork_depth: u64,
+    #[prost(uint64, optional, tag = "12")] expiry_clock_id: Option<u64>,
+    #[prost(uint64, tag = "13")] expiry_clock_time: u64,
 });
 
 define_message!(ContentId => ContentIdMessage {

@@ -40,6 +40,11 @@ impl ClockReading {
         add_duration(self.clock.time, self.known_since.elapsed().min(Duration::from_millis(self.clock.max_step)))
     }
 
+    /// Returns the clock with the time of [`Self::get_time`].
+    pub fn get_current_clock(&self) -> GcClock {
+        GcClock { time: self.get_time(), ..self.clock }
+    }
+
     /// Returns a timer for a version that has been current for `elapsed`. Rule `StartTimerAtUpperBound`.
     pub fn start_timer(&self, version_hash: u64, elapsed: Duration) -> GcTimer {
         let GcClock { id, time, max_step } = self.clock;
