@@ -28,6 +28,18 @@ pub struct ImportRequest {
 pub struct ImageImport {
     /// Known only to the host that began the import.
     pub id: String,
+    /// The `finish` of this import accepts `data_bytes`. False before release 0.6.0.
+    #[serde(default)]
+    pub accepts_data_bytes: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FinishImportQuery {
+    /// The total length of the uploaded extents, with each repeated request counted once. If the host has received
+    /// another amount, it fails with `conflict` instead of publishing zeros in place of a request that did not arrive.
+    pub data_bytes: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -109,7 +121,11 @@ impl Client {
     }
 
     pub async fn finish_import(&self, id: &str) -> Result<Disk, ApiError> {
-        self.send_request(self.build_transfer_request(Method::POST, "imports", id, "/finish")?).await
+        self.finish_import_with(id, FinishImportQuery::default()).await
+    }
+
+    pub async fn finish_import_with(&self, id: &str, query: FinishImportQuery) -> Result<Disk, ApiError> {
+        self.send_request(self.build_transfer_request(Method::POST, "imports", id, "/finish")?.query(&query)).await
     }
 
     pub async fn cancel_import(&self, id: &str) -> Result<(), ApiError> {

@@ -1,6 +1,6 @@
 //! Imports: a disk is built from packs under a head that says `Creating`, and appears in one swap at the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -27,6 +27,8 @@ use crate::quota::Admission;
 
 /// Bounds the fragments in memory, whatever the image's size.
 const MAX_UNFOLDED_FRAGMENT_COUNT: usize = 1 << 17;
+/// Bounds `ImportState::request_sizes`.
+const MAX_COUNTED_REQUEST_COUNT: usize = 1 << 19;
 /// GC cancels an import whose head stays unchanged for its grace period.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -36,6 +38,8 @@ struct ImportState {
     /// Not published until the import finishes.
     manifest: ManifestRef,
     changes: Layer,
+    /// The bytes of each successful `write_extents` by its first offset, so that a repetition counts once.
+    request_sizes: BTreeMap<u64, u64>,
     /// A swap that publishes `manifest` was sent, and may land even if its `finish` was cancelled.
     is_finishing: bool,
 }
@@ -79,6 +83,7 @@ impl DiskManager {
             swapped_at: Instant::now(),
             manifest,
             changes: Layer::default(),
+            request_sizes: BTreeMap::new(),
             is_finishing: false,
         };
         Ok(Import {
@@ -128,10 +133,26 @@ impl Import {
             return Err(EngineError::Conflict(format!("the import of {} takes no data after `finish`", self.name)));
         }
         fragments.into_iter().for_each(|(chunk, fragment)| state.changes.write_fragment(chunk, fragment));
+        if let Some((offset, _)) = extents.first().filter(|_| state.request_sizes.len() < MAX_COUNTED_REQUEST_COUNT) {
+            state.request_sizes.insert(*offset, extents.iter().map(|(_, data)| data.len() as u64).sum());
+        }
         if state.changes.get_metadata_count() >= MAX_UNFOLDED_FRAGMENT_COUNT {
             self.fold_changes(&mut state).await?;
         }
         Ok(())
+    }
+
+    /// Fails unless the extents that `write_extents` has taken have `expected_bytes`, not counting repetitions.
+    pub async fn check_data_size(&self, expected_bytes: u64) -> Result<()> {
+        let received_bytes: u64 = self.state.lock().await.request_sizes.values().sum();
+        if received_bytes == expected_bytes {
+            return Ok(());
+        }
+        Err(EngineError::Conflict(format!(
+            "the import of {} has received {received_bytes} bytes of data, not data_bytes={expected_bytes}: a request \
+             did not reach this host, or there were over {MAX_COUNTED_REQUEST_COUNT}",
+            self.name
+        )))
     }
 
     /// Publishes the disk, with every `write_extents` that has returned.

@@ -5,6 +5,7 @@ mod batch_window;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,8 +14,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use wakedisk_api::{
-    ApiError, ByteRange, Client, Disk, ErrorKind, ExportRequest, ImageExport, ImportRequest, encode_extents,
-    format_size,
+    ApiError, ByteRange, Client, Disk, ErrorKind, ExportRequest, FinishImportQuery, ImageExport, ImageImport,
+    ImportRequest, encode_extents, format_size,
 };
 
 use self::batch_window::BatchWindow;
@@ -35,10 +36,10 @@ fn create_progress_bar(byte_count: u64) -> ProgressBar {
 }
 
 /// Runs `transfer` until it ends or a signal arrives, and calls `renew` regularly meanwhile.
-async fn run_transfer(
-    transfer: impl Future<Output = Result<()>>,
+async fn run_transfer<T>(
+    transfer: impl Future<Output = Result<T>>,
     renew: impl AsyncFn() -> Result<(), ApiError>,
-) -> Result<()> {
+) -> Result<T> {
     let renew_regularly = async {
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
@@ -78,26 +79,30 @@ impl ImportArgs {
     }
 }
 
-async fn upload_image(client: &Client, id: &str, image: RawImage) -> Result<()> {
+/// Returns the total length of the uploaded extents.
+async fn upload_image(client: &Client, id: &str, image: RawImage) -> Result<u64> {
     let progress_bar = create_progress_bar(image.get_disk_size());
     let read_batch = async |mut image: RawImage| {
         let read = move || {
             let start = image.position();
-            let body = image.read_batch(BATCH_SIZE)?.map(|extents| encode_extents(&extents));
-            anyhow::Ok(body.map(|body| ((body, image.position() - start), image)))
+            let Some(extents) = image.read_batch(BATCH_SIZE)? else { return Ok(None) };
+            let data_bytes: u64 = extents.iter().map(|(_, data)| data.len() as u64).sum();
+            anyhow::Ok(Some(((encode_extents(&extents), data_bytes, image.position() - start), image)))
         };
         tokio::task::spawn_blocking(read).await?
     };
-    let window = BatchWindow::default();
-    let upload_batch = async |(body, byte_count): (bytes::Bytes, u64)| {
+    let (window, total_data_bytes) = (BatchWindow::default(), AtomicU64::new(0));
+    let upload_batch = async |(body, data_bytes, byte_count): (bytes::Bytes, u64, u64)| {
+        total_data_bytes.fetch_add(data_bytes, Relaxed);
         if !body.is_empty() {
             let size = body.len() as u64;
             window.run_batch(size, || client.write_import(id, body.clone()).map_ok(|()| size).err_into()).await?;
         }
         progress_bar.inc(byte_count);
-        Ok(())
+        anyhow::Ok(())
     };
-    stream::try_unfold(image, read_batch).try_for_each_concurrent(CONCURRENT_BATCH_COUNT, upload_batch).await
+    stream::try_unfold(image, read_batch).try_for_each_concurrent(CONCURRENT_BATCH_COUNT, upload_batch).await?;
+    Ok(total_data_bytes.into_inner())
 }
 
 impl Action for ImportArgs {
@@ -109,13 +114,16 @@ impl Action for ImportArgs {
             .map_err(|error| ApiError::invalid_argument(format!("cannot import {}: {error:#}", self.file.display())))?;
         let request =
             ImportRequest { name: self.name.clone(), size: image.get_disk_size(), tenant: self.tenant.clone() };
-        let id = client.begin_import_with(&request).await?.id;
+        let ImageImport { id, accepts_data_bytes } = client.begin_import_with(&request).await?;
         let renew = async || client.write_import(&id, bytes::Bytes::new()).await;
-        if let Err(error) = run_transfer(upload_image(client, &id, image), renew).await {
-            drop(client.with_timeout(CLEANUP_TIMEOUT).cancel_import(&id).await);
-            return Err(error.context(format!("disk {} was not created", self.name)));
-        }
-        let result = run_until_interrupted(client.finish_import(&id)).await;
+        let query = match run_transfer(upload_image(client, &id, image), renew).await {
+            Ok(data_bytes) => FinishImportQuery { data_bytes: accepts_data_bytes.then_some(data_bytes) },
+            Err(error) => {
+                drop(client.with_timeout(CLEANUP_TIMEOUT).cancel_import(&id).await);
+                return Err(error.context(format!("disk {} was not created", self.name)));
+            }
+        };
+        let result = run_until_interrupted(client.finish_import_with(&id, query)).await;
         Ok(result.with_context(|| format!("disk {} may have been created", self.name))??)
     }
 

@@ -75,7 +75,8 @@ async fn routes_of_the_first_release_take_no_input_that_it_would_ignore() {
         ("post", "/v1/gc", true, &[]),
         ("post", "/v1/imports", true, &[]),
         ("post", "/v1/imports/{id}/data", true, &[]),
-        ("post", "/v1/imports/{id}/finish", false, &[]),
+        // A client sends this only after `accepts_data_bytes`.
+        ("post", "/v1/imports/{id}/finish", false, &["data_bytes"]),
         ("delete", "/v1/imports/{id}", false, &[]),
         ("post", "/v1/exports", true, &[]),
         ("post", "/v1/exports/{id}/renew", false, &[]),

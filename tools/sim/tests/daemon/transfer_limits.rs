@@ -6,7 +6,7 @@ use axum::body::{Body, Bytes};
 use axum::http::Request;
 use futures::future::join_all;
 use tower::ServiceExt;
-use wakedisk_api::{ByteRange, ErrorKind, ExportRequest, encode_extents};
+use wakedisk_api::{ByteRange, ErrorKind, ExportRequest, FinishImportQuery, encode_extents};
 use wakedisk_host::{AcceptedTokens, TokenTable, build_router};
 use wakedisk_test_support::{Fault, Method};
 
@@ -61,6 +61,21 @@ async fn import_refuses_data_after_a_finish_whose_outcome_is_unknown() {
     let result = host.client.write_import(&id, encode_extents(&[(0, Bytes::from(vec![1; 4096]))])).await;
     assert_eq!(result.unwrap_err().kind, ErrorKind::Conflict);
     host.client.finish_import(&id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_does_not_finish_without_every_data_request() {
+    let [host] = Cluster::default().start_hosts().await;
+    let (client, query) = (&host.client, FinishImportQuery { data_bytes: Some(2 * 4096) });
+    let id = client.begin_import("disk", DISK_SIZE).await.unwrap().id;
+    let write_block =
+        async |offset| client.write_import(&id, encode_extents(&[(offset, Bytes::from(vec![1; 4096]))])).await;
+    for _ in 0..2 {
+        write_block(0).await.unwrap();
+        assert_eq!(client.finish_import_with(&id, query).await.unwrap_err().kind, ErrorKind::Conflict);
+    }
+    write_block(8192).await.unwrap();
+    client.finish_import_with(&id, query).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

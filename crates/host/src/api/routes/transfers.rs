@@ -13,8 +13,8 @@ use futures::TryStreamExt;
 use futures::future::OptionFuture;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    ApiError, ByteRange, Change, ChangePage, ChangeQuery, Disk, ExportRequest, ImageExport, ImageImport, ImportRequest,
-    RangeDigest, RangesRequest, compress_ranges, decode_extents, encode_extents,
+    ApiError, ByteRange, Change, ChangePage, ChangeQuery, Disk, ExportRequest, FinishImportQuery, ImageExport,
+    ImageImport, ImportRequest, RangeDigest, RangesRequest, compress_ranges, decode_extents, encode_extents,
 };
 use wakedisk_engine::{ExportId, MAX_TRANSFER_SIZE};
 use wakedisk_store::Pool;
@@ -100,7 +100,10 @@ async fn begin_import(
     let permit = daemon.transfers.admit_import(&principal)?;
     let import =
         daemon.run_with_timeout(daemon.engine.begin_tenant_import(&name, request.size, tenant.as_ref())).await?;
-    Ok(Json(ImageImport { id: daemon.transfers.register_import(import, permit, &daemon.environment) }))
+    Ok(Json(ImageImport {
+        id: daemon.transfers.register_import(import, permit, &daemon.environment),
+        accepts_data_bytes: true,
+    }))
 }
 
 /// Upload part of an image
@@ -137,14 +140,20 @@ async fn write_import(
 }
 
 /// Publish the imported disk
-#[utoipa::path(post, path = "/v1/imports/{id}/finish", tag = "images", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/imports/{id}/finish", tag = "images", params(("id" = String, Path), FinishImportQuery),
     responses((status = OK, body = Disk), (status = "default", body = ApiError)))]
 async fn finish_import(
     State(daemon): State<Arc<Daemon>>,
     Extension(principal): Extension<Principal>,
     PathSegments(id): IdPath,
+    QueryParameters(query): QueryParameters<FinishImportQuery>,
 ) -> HostResult<Json<Disk>> {
-    let info = daemon.run_with_timeout(daemon.transfers.get_import(&id, &principal)?.finish()).await?;
+    let import = daemon.transfers.get_import(&id, &principal)?;
+    let finish = async {
+        OptionFuture::from(query.data_bytes.map(|bytes| import.check_data_size(bytes))).await.transpose()?;
+        import.finish().await
+    };
+    let info = daemon.run_with_timeout(finish).await?;
     daemon.transfers.remove_import(&id);
     Ok(Json(describe_disk(info)))
 }
