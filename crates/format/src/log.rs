@@ -101,6 +101,8 @@ pub struct LogDescriptor {
     pub is_draining: bool,
     /// The host runs no GC passes, so other hosts assign it no disks. Releases before 0.4.0 ignore and drop it.
     pub is_gc_disabled: bool,
+    /// The host's `--gc-reattach-timeout`, which no collector undercuts. Releases before 0.6.0 ignore and drop it.
+    pub reattach_timeout_milliseconds: u64,
     /// The release that the log's host runs, such as `0.2.0`.
     pub host_version: String,
     /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.

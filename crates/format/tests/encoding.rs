@@ -164,6 +164,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             other_evicted_attachments,
             head_generations: head_generations.clone(),
             is_gc_disabled: true,
+            reattach_timeout_milliseconds: 31,
             is_abandoned: matches!(descriptor.state, LogState::Recovered(_)),
             ..descriptor
         });

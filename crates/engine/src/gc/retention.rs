@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wakedisk_format::{DiskState, Head, Snapshot};
-use wakedisk_store::ETag;
+use wakedisk_store::{Class, ETag};
 
 use super::timers::hash_version;
 use super::{DiskOutcome, GcContext, PUT_COST};
@@ -73,6 +73,19 @@ impl GcContext<'_> {
             return self.swap_head(stored, head).await;
         }
         Ok(!self.find_inherited_disks(&stored.head).await?.is_empty())
+    }
+
+    /// Returns whether `stored` has been unchanged for the `reattach_timeout` of this host, and for that of its last holder.
+    pub(super) async fn has_reattach_timeout_passed(self, StoredHead { key, head, etag, .. }: &StoredHead) -> bool {
+        let has_passed = |timeout| self.has_expired(&HeadStore::format_key(key), etag, timeout);
+        if !has_passed(self.collector.config.gc.reattach_timeout) {
+            return false;
+        }
+        let Some(last) = protocol::head::find_interrupted_attachment(head) else { return true };
+        self.charge_operations(1).await;
+        // The holder of a damaged descriptor re-attaches no disk.
+        let stored = self.collector.descriptors.read_descriptor(Class::Gc, last.holder.log_id).await;
+        has_passed(Duration::from_millis(stored.map_or(0, |stored| stored.descriptor.reattach_timeout_milliseconds)))
     }
 
     /// Maintenance swaps a retained head too, so its ETag would restart the timer. A head is soft-deleted only once, and a

@@ -8,7 +8,7 @@ use super::inheritance::has_packs;
 use super::roots::Roots;
 use super::tombstones::SuccessorRole;
 use super::{DiskOutcome, GcContext, PUT_COST, Scope};
-use crate::bucket::{HeadStore, HeadWrite, StoredHead};
+use crate::bucket::{HeadWrite, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::inventory::Inventory;
 use crate::protocol;
@@ -209,13 +209,11 @@ impl GcContext<'_> {
                 outcome.is_settled = !head.snapshots.iter().any(Snapshot::is_awaiting_release);
                 break;
             };
-            let (config, head_key) = (&self.collector.config.gc, HeadStore::format_key(&stored.key));
+            let config = &self.collector.config.gc;
             if self.is_dry_run {
                 self.estimate_compaction(&plan.victims);
             // A holder that did not sleep the disk may be alive, and maintenance would stop it from re-attaching.
-            } else if protocol::head::may_be_reattached(head)
-                && !self.has_expired(&head_key, &stored.etag, config.reattach_timeout)
-            {
+            } else if protocol::head::may_be_reattached(head) && !self.has_reattach_timeout_passed(stored).await {
             } else if has_just_slept || round == MAX_ROUND_COUNT {
                 // A wake or a purge often follows a sleep, and would discard the work.
                 let epoch = Some(head.epoch).filter(|_| head.state == DiskState::Live);

@@ -54,6 +54,7 @@ pub(crate) fn open_log(config: &EngineConfig, nonce: u64, status: HostStatus) ->
         awake_disk_count: status.awake_disk_count,
         is_draining: status.is_draining,
         is_gc_disabled: !config.gc.is_enabled,
+        reattach_timeout_milliseconds: round_up(config.gc.reattach_timeout),
         host_version: env!("CARGO_PKG_VERSION").to_owned(),
         host_format_version: FORMAT_VERSION,
         features: status.features,

@@ -150,6 +150,23 @@ async fn holder_reattaches_after_hours_but_not_after_the_reattach_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn collector_with_a_short_reattach_timeout_waits_for_that_of_the_holder() {
+    for (outage_seconds, is_reattached) in [(1800, true), (5400, false)] {
+        let cluster = Cluster::default();
+        let _collector = cluster.start_collecting_host().await;
+        let host = cluster.start_configured_host(|config| config.gc.reattach_timeout = Duration::from_secs(3600)).await;
+        let disk = host.create_awake_disk("disk").await;
+        Image::default().write_blocks(&disk, 0..1000).await;
+        sleep_seconds(1).await;
+        host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        host.pause_for_takeover().await;
+        sleep_seconds(outage_seconds).await;
+        host.connection.clear_interceptor();
+        assert_eq!(disk.flush().await.is_ok(), is_reattached, "outage_seconds={outage_seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn finds_a_late_upload_to_a_deleted_disk_by_auditing() {
     let cluster = Cluster::default();
     let host = cluster.start_configured_host(|config| config.gc.audit_interval = config.gc.pass_interval).await;
