@@ -246,6 +246,8 @@ pub struct Head {
     pub successor: Option<Successor>,
     /// In a tombstone that has a successor, an ancestor whose packs it has inherited. The ancestors in between have none.
     pub shortcut: Option<Parent>,
+    /// In a tombstone that has a successor, the descendant whose `shortcut` names it. GC follows no other shortcut.
+    pub shortcut_successor: Option<Successor>,
     /// Drawn by each restore, so that it can recognize its own swap.
     pub restore_nonce: u64,
     /// When the disk was soft-deleted, in Unix seconds; only displayed.
@@ -300,6 +302,7 @@ impl Head {
             parent: None,
             successor: None,
             shortcut: None,
+            shortcut_successor: None,
             restore_nonce: 0,
             deleted_at: 0,
             retention_millis: 0,

@@ -4,10 +4,12 @@
 //! accepts only the exact output of its formatter.
 
 mod index;
+mod references;
 
 pub use self::index::{
     HOLDER_ENTRIES_PREFIX, HolderEntry, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry, TENANT_ENTRIES_PREFIX, TenantIndex,
 };
+pub use self::references::*;
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};
 
 pub const BUCKET_FORMAT_KEY: &str = "cluster/format";
@@ -213,6 +215,8 @@ mod tests {
         assert_exact_parser(&format!("hosts/{id}"), parse_log_marker_key);
         assert_exact_parser(&format!("packs/{id}/000000000000000a-000000000000000a"), parse_pack_key);
         assert_exact_parser(&format!("pins/{id}/{id}/{id}"), parse_pin_key);
+        assert_exact_parser(&format!("references/{id}/{id}/{id}"), parse_pin_copy_key);
+        assert_exact_parser(&format!("references/{id}/from-0000000a-a"), parse_head_reference_key);
         assert_exact_parser(&format!("logs/{id}/0a/000000000000000a"), parse_slot_key);
     }
 }

@@ -417,6 +417,23 @@ fn maps_each_rule_of_label_index_to_an_engine_test() {
 }
 
 #[test]
+fn maps_each_rule_of_lost_objects_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        lost_objects;
+        KeepKeyOfIndexedHead: "lost_objects::heads::no_request_takes_the_key_of_a_lost_head",
+        CopyEachPin: "lost_objects::collection::putting_back_any_lost_object_restores_every_disk",
+        ReleaseOnlyUnreferenced:
+            "lost_objects::collection::reports_the_lost_pack_of_a_purged_parent_and_keeps_it_once_restored",
+        CheckForksOfHead:
+            "lost_objects::collection::keeps_the_data_of_a_fork_that_the_restored_head_of_its_parent_does_not_know",
+        CheckOtherHeads:
+            "lost_objects::collection::head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored_disk",
+        ConfirmShortcutAtAncestor: "lost_objects::collection::shortcut_that_is_left_over_does_not_skip_a_restored_disk",
+        KeepPacksOfLaterVersion: "lost_objects::collection::putting_back_any_rolled_back_object_restores_every_disk",
+    }
+}
+
+#[test]
 fn maps_each_rule_of_quiescence_to_an_engine_test() {
     assert_engine_tests_exist! {
         quiescence;

@@ -59,8 +59,10 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         }
     }
     collect_to_fixed_point(engine, store).await?;
-    let leftovers =
-        ["deleted/", "live/", "packs/", "pins/", "snapshots/"].map(|prefix| store.list_keys(prefix)).concat();
+    let mut leftovers = ["deleted/", "live/", "packs/", "pins/", "references/", "snapshots/"]
+        .map(|prefix| store.list_keys(prefix))
+        .concat();
+    leftovers.retain(|key| wakedisk_format::keys::parse_head_reference_key(key).is_none());
     ensure!(leftovers.is_empty(), "garbage remains: {leftovers:?}");
     Ok(())
 }

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, Head, SnapshotId, SnapshotName, SnapshotObjectId, is_finalized_object, keys,
+    DiskId, DiskKey, DiskName, DiskState, Head, SnapshotId, SnapshotName, SnapshotObjectId, Successor,
+    is_finalized_object, keys,
 };
 use wakedisk_store::{ETag, Environment, Object, Requester, Store, WriteOutcome};
 
@@ -300,7 +302,9 @@ impl HeadStore {
 
     /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
     /// first. Those that a shortcut skips have no packs. Rule `CompareSuccessorId`.
-    /// `rate_limit` is passed to [`Self::resolve_ancestor`].
+    ///
+    /// GC passes a `rate_limit`, as to [`Self::resolve_ancestor`], and then follows only the shortcuts that their ancestor
+    /// confirms: another one may be left over from before a restore of the bucket. Rule `ConfirmShortcutAtAncestor`.
     pub async fn find_inherited_disks(
         &self,
         requester: Requester,
@@ -310,14 +314,22 @@ impl HeadStore {
         let mut inherited: Vec<StoredHead> = Vec::new();
         loop {
             let child = inherited.last().map_or(head, |stored| &stored.head);
-            let Some(link) = child.shortcut.as_ref().or(child.parent.as_ref()) else { return Ok(inherited) };
-            let Some(ancestor) = self.resolve_ancestor(requester, link, rate_limit).await? else {
-                return Ok(inherited);
-            };
-            match &ancestor.head.successor {
-                Some(successor) if successor.disk_id == child.id || child.shortcut.is_some() => {
-                    inherited.push(ancestor)
+            let is_child =
+                |successor: &Option<Successor>| successor.as_ref().is_some_and(|next| next.disk_id == child.id);
+            if let Some(link) = &child.shortcut {
+                let ancestor = self.resolve_ancestor(requester, link, rate_limit).await?;
+                match ancestor.filter(|ancestor| ancestor.head.successor.is_some()) {
+                    None => return Ok(inherited),
+                    Some(ancestor) if rate_limit.is_none() || is_child(&ancestor.head.shortcut_successor) => {
+                        inherited.push(ancestor);
+                        continue;
+                    }
+                    Some(_) => {}
                 }
+            }
+            let Some(link) = &child.parent else { return Ok(inherited) };
+            match self.resolve_ancestor(requester, link, rate_limit).await? {
+                Some(ancestor) if is_child(&ancestor.head.successor) => inherited.push(ancestor),
                 _ => return Ok(inherited),
             }
         }
@@ -373,7 +385,10 @@ impl HeadStore {
         if let Err(error) = self.page_out_snapshots(requester, current, &mut head).await {
             return self.read_newer_head(requester, current, error).await.map(HeadWrite::Conflict);
         }
+        // The references of a link are written with the entries of its reservation, and those of a claim here.
+        let destination = head.destination.as_ref().filter(|_| head.state == DiskState::SoftDeleted);
         futures::join!(
+            OptionFuture::from(destination.map(|key| self.write_head_references(requester, current, key).boxed())),
             self.write_incarnation_markers(requester, current).boxed(),
             self.index_writer.prepare_swap(requester, current, &head).boxed()
         );

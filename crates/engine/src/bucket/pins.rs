@@ -1,4 +1,4 @@
-//! Reads, writes and lists pins.
+//! Reads, writes and lists pins. That of a committed fork has a copy under `references/`, which GC treats as the pin itself.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -62,6 +62,41 @@ impl PinStore<'_> {
         self.store.create_hedged(self.requester, &key, encode_object(&key, body), copy_count).await;
     }
 
+    /// The owner of `pin` has been committed.
+    pub async fn create_pin_copy(self, pin: PinId, body: &Pin) {
+        let key = keys::format_pin_copy_key(pin);
+        self.store.create(self.requester, &key, vec![encode_object(&key, body)]).await;
+    }
+
+    pub async fn has_pin_copy(self, pin: PinId) -> bool {
+        self.store.get(self.requester, &keys::format_pin_copy_key(pin), None).await.is_some()
+    }
+
+    /// Copies `pin`, whose fork has been committed, unless it has a copy.
+    pub async fn ensure_pin_copy(self, pin: PinId) {
+        if !self.has_pin_copy(pin).await
+            && let Ok(Some((body, _))) = self.read_pin(pin).await
+        {
+            self.create_pin_copy(pin, &body).await;
+        }
+    }
+
+    /// Like [`Self::read_pin`], but also returns whether only the copy exists.
+    pub async fn read_pin_or_copy(self, pin: PinId) -> Result<Option<((Pin, ETag), bool)>> {
+        match self.read_pin(pin).await? {
+            None if !has_export_owner_id(pin) => {
+                Ok(self.read_body(pin, keys::format_pin_copy_key(pin)).await?.map(|object| (object, true)))
+            }
+            object => Ok(object.map(|object| (object, false))),
+        }
+    }
+
+    /// Returns the keys of `pin` and of its copy.
+    pub fn list_object_keys(pin: PinId) -> Vec<String> {
+        let copy_key = (!has_export_owner_id(pin)).then(|| keys::format_pin_copy_key(pin));
+        [keys::format_pin_key(pin)].into_iter().chain(copy_key).collect()
+    }
+
     /// Records that the fork `head` exists, if release 0.4.0 has left its pin pending. `fsck` can then tell the loss of
     /// that head from an unfinished fork.
     pub async fn complete_pending_pin(self, head: &Head) {
@@ -74,7 +109,10 @@ impl PinStore<'_> {
     }
 
     pub async fn read_pin(self, pin: PinId) -> Result<Option<(Pin, ETag)>> {
-        let key = keys::format_pin_key(pin);
+        self.read_body(pin, keys::format_pin_key(pin)).await
+    }
+
+    async fn read_body(self, pin: PinId, key: String) -> Result<Option<(Pin, ETag)>> {
         let Some(object) = self.store.get(self.requester, &key, None).await else { return Ok(None) };
         let body = match decode_object(&key, &object.bytes).map_err(|error| EngineError::from_format_error(&key, error))
         {
@@ -87,15 +125,15 @@ impl PinStore<'_> {
 
     pub async fn delete_pin(self, pin: PinId) {
         // GC deletes a pin that stays, and the store's health reports the rejection.
-        _ = self.store.try_delete(self.requester, &[keys::format_pin_key(pin)]).await;
+        _ = self.store.try_delete(self.requester, &Self::list_object_keys(pin)).await;
     }
 
-    /// Returns the snapshots of the disk `disk_id` that have a pin. No snapshot takes more than one LIST.
+    /// Returns the snapshots of the disk `disk_id` that have a pin or its copy. No snapshot takes more than one LIST.
     pub async fn list_pinned_snapshots(self, disk_id: DiskId) -> Result<BTreeSet<SnapshotId>> {
         let (mut ids, mut next_cursor) = (BTreeSet::new(), Some(PinCursor::from_disk(disk_id)));
         while let Some(cursor) = next_cursor {
             let pins;
-            (pins, next_cursor) = self.list_page(cursor, MAX_KEYS_PER_REQUEST).await?;
+            (pins, next_cursor) = self.list_page_with_copies(cursor, MAX_KEYS_PER_REQUEST).await?;
             ids.extend(pins.iter().map(|pin| pin.snapshot_id));
             if let (Some(cursor), Some(pin)) = (&mut next_cursor, pins.last()) {
                 let last_key = keys::format_pin_key(PinId { owner_id: u128::MAX.into(), ..*pin });
@@ -113,6 +151,30 @@ impl PinStore<'_> {
         let pins = page.objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)).collect();
         let last_key = page.objects.pop().map(|object| object.key).or(last_key);
         Ok((pins, page.is_truncated.then_some(PinCursor { prefix, last_key })))
+    }
+
+    /// Like [`Self::list_page`], but adds up to `limit` pins of which only the copy was listed. No GET has confirmed those.
+    pub async fn list_page_with_copies(
+        self,
+        cursor: PinCursor,
+        limit: usize,
+    ) -> Result<(Vec<PinId>, Option<PinCursor>)> {
+        let (prefix, after) = (cursor.prefix.clone(), cursor.last_key.clone());
+        let (copy_prefix, copy_after) =
+            (keys::convert_to_pin_copy_key(&prefix), after.as_deref().map(keys::convert_to_pin_copy_key));
+        let list_copies = self.store.list_page(self.requester, &copy_prefix, copy_after.as_deref(), limit);
+        let (page, copy_page) = futures::join!(self.list_page(cursor, limit), list_copies);
+        let (mut pins, next_cursor) = page?;
+        let is_in_range = |key: &String| key.starts_with(&prefix) && Some(key) > after.as_ref();
+        let copies = copy_page.objects.iter().filter_map(|object| keys::parse_pin_copy_key(&object.key));
+        let copies = Vec::from_iter(copies.filter(|pin| is_in_range(&keys::format_pin_key(*pin))));
+        let copy_end = copies.last().filter(|_| copy_page.is_truncated).map(|pin| keys::format_pin_key(*pin));
+        let end = next_cursor.map(|cursor| cursor.last_key).into_iter().chain(copy_end.map(Some)).min();
+        pins.extend(copies);
+        pins.retain(|pin| end.as_ref().is_none_or(|end| Some(keys::format_pin_key(*pin)) <= *end));
+        pins.sort_by_cached_key(|pin| keys::format_pin_key(*pin));
+        pins.dedup();
+        Ok((pins, end.map(|last_key| PinCursor { prefix, last_key })))
     }
 
     /// Returns the pins of exports in one page of all pins, and the key after which the next page starts.

@@ -1,9 +1,11 @@
 //! Lists the incarnations to check.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use wakedisk_format::keys::IndexKind;
-use wakedisk_format::{DiskKey, DiskName, DiskState};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState};
 
 use super::{CONCURRENT_DISK_COUNT, Fsck, REQUESTER};
 use crate::bucket::{AuditedKey, IndexPage, KeyRange};
@@ -36,6 +38,18 @@ impl Fsck {
     async fn read_next_key(&self, row: &mut AuditedKey) {
         let next_key = DiskKey { incarnation: row.key.incarnation.wrapping_add(1), ..row.key.clone() };
         row.next_key = self.heads.read_head(REQUESTER, &next_key).boxed().await.transpose().map(|_| next_key);
+    }
+
+    /// Returns a problem for each disk that has several heads. `disk_ids` has the id of each checked head.
+    pub(super) async fn find_duplicate_heads(&self, mut disk_ids: Vec<DiskId>) -> Vec<String> {
+        disk_ids.sort_unstable();
+        let mut problems = Vec::new();
+        for ids in disk_ids.chunk_by(DiskId::eq).filter(|ids| ids.len() > 1) {
+            let head_keys = self.heads.list_references(REQUESTER, ids[0], &BTreeSet::new()).await.head_keys;
+            let result = self.heads.find_owning_head(REQUESTER, ids[0], head_keys).await;
+            problems.extend(result.err().map(|error| error.to_string()));
+        }
+        problems
     }
 
     /// Fails if `name` has no live incarnation.

@@ -6,7 +6,7 @@ use std::future::ready;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use wakedisk_format::keys::IndexKind;
+use wakedisk_format::keys::{IndexKind, PINS_PREFIX, REFERENCES_PREFIX};
 use wakedisk_format::{DiskId, GcEntry, PinId};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
@@ -21,11 +21,17 @@ impl Fsck {
     pub(crate) async fn find_leftovers(&self) -> Vec<GcEntry> {
         let (mut known_ids, mut key_hashes) = (BTreeSet::new(), BTreeSet::new());
         self.read_indexed_ids(&mut known_ids, &mut key_hashes).await;
-        let (mut pins, pack_ids, page_ids) = futures::join!(
-            self.list_unknown_pins(|disk_id| known_ids.contains(&disk_id), known_ids.len()),
+        let list_pins =
+            |prefix| self.list_unknown_pins(prefix, |disk_id| known_ids.contains(&disk_id), known_ids.len());
+        let (pins, pin_copies, pack_ids, page_ids) = futures::join!(
+            list_pins(PINS_PREFIX),
+            list_pins(REFERENCES_PREFIX),
             self.list_unknown_ids(PACKS_PREFIX, &known_ids),
             self.list_unknown_ids(SNAPSHOTS_PREFIX, &known_ids)
         );
+        let mut pins = [pins, pin_copies].concat();
+        pins.sort_by_key(|pin| (pin.disk_id, pin.snapshot_id, pin.owner_id));
+        pins.dedup();
         if pins.is_empty() && pack_ids.is_empty() && page_ids.is_empty() {
             return Vec::new();
         }
@@ -52,8 +58,8 @@ impl Fsck {
 
     /// Returns the entries of a fork's `pin` and of its owner, which may be a tombstone that only keeps its ancestors.
     async fn build_pin_entries(&self, pin: PinId) -> Vec<GcEntry> {
-        let body = PinStore { store: &self.store, requester: REQUESTER }.read_pin(pin).await;
-        let Some(key) = body.ok().flatten().and_then(|(body, _)| body.get_fork_key().cloned()) else {
+        let body = PinStore { store: &self.store, requester: REQUESTER }.read_pin_or_copy(pin).await;
+        let Some(key) = body.ok().flatten().and_then(|((body, _), _)| body.get_fork_key().cloned()) else {
             return Vec::new();
         };
         let owner = self.read_disk_id(&key).await.ok().flatten().filter(|(disk_id, _)| *disk_id == pin.owner_id);

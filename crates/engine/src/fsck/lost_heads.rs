@@ -64,9 +64,10 @@ impl Fsck {
         stream::iter(successors).map(check_chain).buffered(CONCURRENT_DISK_COUNT).filter_map(ready).collect().await
     }
 
-    /// Returns the pins whose owners do not satisfy `is_known`. The bucket has about `disk_count` disks.
+    /// Returns the pins, or their copies, under `prefix` whose owners do not satisfy `is_known`. The bucket has about `disk_count` disks.
     pub(super) async fn list_unknown_pins(
         &self,
+        prefix: &str,
         is_known: impl Fn(DiskId) -> bool + Sync,
         disk_count: usize,
     ) -> Vec<PinId> {
@@ -74,7 +75,9 @@ impl Fsck {
             let (mut pins, mut after) = (Vec::new(), None);
             loop {
                 let mut page = self.store.list_page(REQUESTER, &prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await;
-                let listed = page.objects.iter().filter_map(|object| keys::parse_pin_key(&object.key));
+                let listed = page.objects.iter().filter_map(|object| {
+                    keys::parse_pin_key(&object.key).or_else(|| keys::parse_pin_copy_key(&object.key))
+                });
                 pins.extend(listed.filter(|pin| !is_known(pin.owner_id)));
                 if !page.is_truncated {
                     return pins;
@@ -83,8 +86,8 @@ impl Fsck {
             }
         };
         let prefixes = match disk_count > MAX_SERIALLY_LISTED_PIN_COUNT {
-            true => Vec::from_iter((0..=u8::MAX).map(|byte| format!("pins/{byte:02x}"))),
-            false => vec!["pins/".to_owned()],
+            true => Vec::from_iter((0..=u8::MAX).map(|byte| format!("{prefix}{byte:02x}"))),
+            false => vec![prefix.to_owned()],
         };
         stream::iter(prefixes).map(&list_pins).buffered(CONCURRENT_PAGE_COUNT).concat().await
     }
@@ -122,8 +125,12 @@ impl Fsck {
         found_keys: &Mutex<Vec<DiskKey>>,
     ) -> Vec<String> {
         let is_known = |disk_id| checked_ids.contains(&disk_id) || lost_successor_ids.contains(&disk_id);
-        let pins =
-            self.select_dangling_pins(self.list_unknown_pins(is_known, checked_ids.len()).await, found_keys).await;
+        let pins = self
+            .select_dangling_pins(
+                self.list_unknown_pins(keys::PINS_PREFIX, is_known, checked_ids.len()).await,
+                found_keys,
+            )
+            .await;
         let unknown_ids = self.list_unknown_ids(PACKS_PREFIX, checked_ids).await;
         let mut unknown_ids = self.skip_new_disks(unknown_ids, key_hashes).await;
         unknown_ids.extend(pins.iter().map(|(pin, _)| pin.owner_id));

@@ -28,7 +28,7 @@ pub use self::parts::{FsckFindings, FsckPart};
 use self::runs::{RunCell, RunCheck};
 use crate::bucket::{
     AttributeEntries, AuditedKey, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores,
-    SnapshotQuery, StoredHead,
+    SnapshotQuery, StoredHead, check_later_packs,
 };
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
@@ -309,6 +309,9 @@ impl Checker<'_> {
             self.load_usage(&head.manifest)
         );
         let inventory = inventory.map_err(|error| report.problems.push(error.to_string())).unwrap_or_default();
+        report
+            .problems
+            .extend(check_later_packs(key, head, inventory.keys().copied()).err().map(|error| error.to_string()));
         let checks = &checks;
         let is_keyless = keys.is_none() || checks.values().any(|check| check.has_keyless_frames);
         report.keyless_disk_count = report.disk_count * u64::from(is_keyless);

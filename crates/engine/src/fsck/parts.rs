@@ -163,6 +163,7 @@ impl Fsck {
         };
         stream::iter(held_disks).for_each_concurrent(CONCURRENT_LOG_COUNT, check_log).await;
         if options.name.is_none() {
+            add_problems(self.find_duplicate_heads(findings.disk_ids.clone()).await);
             let (checked_ids, key_hashes) =
                 (BTreeSet::from_iter(findings.disk_ids), BTreeSet::from_iter(findings.key_hashes));
             let successors = findings.successors.into_iter().map(|(key, disk_id)| Successor { key, disk_id }).collect();

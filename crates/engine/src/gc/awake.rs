@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
-use wakedisk_format::{GcEntry, Head, ManifestRef, PackId, PackPosition, RunRef, SnapshotId, SnapshotObjectId};
+use wakedisk_format::{DiskId, GcEntry, Head, ManifestRef, PackId, PackPosition, RunRef, SnapshotId, SnapshotObjectId};
 use wakedisk_store::{Class, Direction, SaturatingDuration};
 
 use super::compaction::{Victim, is_relocation_needed, measure_usage};
@@ -46,6 +46,8 @@ struct AwakeDiskCollector<'a> {
     disk: &'a Arc<Disk>,
     roots: Roots,
     inventory: Arc<Mutex<Inventory>>,
+    /// The disks whose references have been checked in this wake. A head that is restored later fails every precondition.
+    checked_ids: BTreeSet<DiskId>,
     /// When the ancestors were last read, which happens once in each pass interval.
     ancestors_read_at: Option<Instant>,
     /// The snapshots that compaction has found pinned since then.
@@ -117,6 +119,7 @@ async fn collect_until_closed(
         disk,
         roots: Roots::from_disk_id(disk.id()),
         inventory,
+        checked_ids: BTreeSet::new(),
         ancestors_read_at: None,
         pinned_ids: BTreeSet::new(),
         listing: is_new.then(|| (Instant::now(), 1)),
@@ -220,7 +223,7 @@ impl<'a> AwakeDiskCollector<'a> {
         let directory = stored.head.paged_snapshots.as_ref().map(|paged| paged.directory);
         if directory != self.collected_directory {
             let garbage = self.context.list_garbage_pages(&stored).await?;
-            self.queue_deletions(&stored.head, garbage);
+            self.queue_deletions(&stored.head, garbage).await?;
             self.collected_directory = directory;
         }
         Ok(stored.head)
@@ -275,7 +278,7 @@ impl<'a> AwakeDiskCollector<'a> {
         let (garbage, inventory) = self.with_inventory(|inventory| {
             (extract_unflushed_garbage(&extents, &self.roots, &usage, inventory), inventory.clone())
         });
-        self.queue_deletions(head, garbage);
+        self.queue_deletions(head, garbage).await?;
         let mut plan = context.plan_unflushed_compaction(&extents, &usage, &inventory).await?;
         let steps: Vec<_> = (0..AWAKE_STEP_COUNT).map_while(|_| plan.take_step(collector.config.pack_size)).collect();
         let manifest = ManifestRef::default();
@@ -466,17 +469,22 @@ impl<'a> AwakeDiskCollector<'a> {
         self.queue_garbage(head).await
     }
 
-    fn queue_deletions(&self, head: &Head, garbage: Vec<(String, u64)>) {
+    async fn queue_deletions(&mut self, head: &Head, garbage: Vec<(String, u64)>) -> Result<()> {
+        // The inventory lacks `garbage`, so it is incomplete if this fails or the disk closes.
+        let listing = self.listing.take();
+        self.context.check_garbage(&mut self.checked_ids, self.disk.key(), head, &garbage).await?;
+        self.listing = listing;
         let head_precondition = self.context.create_precondition(self.disk.key(), head);
         let preconditions = self.roots.list_preconditions(head, head_precondition, &garbage);
         self.context.collector.state.pending_notice.add_ancestors(head, &garbage);
         self.context.collector.queue_deletions(self.disk.key(), garbage, preconditions);
+        Ok(())
     }
 
     async fn queue_garbage(&mut self, head: &Head) -> Result<()> {
         self.context.update_roots(&mut self.roots, head).await?;
         let garbage = self.with_inventory(|inventory| self.roots.extract_garbage(head, inventory));
-        self.queue_deletions(head, garbage);
+        self.queue_deletions(head, garbage).await?;
         let (stored_bytes, live_bytes) = self.with_inventory(|inventory| measure_usage(&self.roots, inventory));
         self.excess.record_usage(stored_bytes, live_bytes);
         Ok(())

@@ -23,11 +23,16 @@ impl<'a> GcContext<'a> {
             let is_successor_followed = round > 0 || self.scope == Scope::Entry;
             let process_entry = move |entry| self.process_entry(entry, is_successor_followed);
             let mut outcomes = entries.map(process_entry).buffer_unordered(CONCURRENT_DISK_COUNT);
-            let mut affected_disks = BTreeSet::new();
+            let (mut affected_disks, mut has_transferred) = (BTreeSet::new(), false);
             while let Some(outcome) = outcomes.next().await {
                 affected_disks.extend(outcome.affected_disks);
                 affected_disks.extend(outcome.owner.filter(|key| followed_keys.insert(key.clone())));
                 maintenance_entries.extend(outcome.maintenance_entry);
+                has_transferred |= outcome.has_transferred;
+            }
+            // An owner that has been examined may have inherited further packs.
+            if has_transferred {
+                followed_keys.clear();
             }
             if affected_disks.is_empty() || self.is_dry_run {
                 break;
@@ -42,6 +47,15 @@ impl<'a> GcContext<'a> {
     async fn process_entry(self, mut entry: GcEntry, is_successor_followed: bool) -> DiskOutcome {
         let (collector, follow_up) = (self.collector, Mutex::default());
         let context = GcContext { follow_up: Some(&follow_up), ..self };
+        let is_merged = |key: &&DiskKey| {
+            self.is_maintenance_deferred && self.scope == Scope::Entry && entry == GcEntry::from_key(key)
+        };
+        let examination =
+            entry.key.as_ref().filter(is_merged).map(|key| collector.state.examination_locks.begin_examination(key));
+        let examination_guard = OptionFuture::from(examination).await;
+        if matches!(examination_guard, Some(None)) {
+            return DiskOutcome::default();
+        }
         let permit = self.is_maintenance_deferred.then(|| collector.state.examinations.acquire());
         let _permit = OptionFuture::from(permit).await;
         if let Some(pin) = entry.pin

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use tokio::time::Instant;
-use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef};
+use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef, Successor};
 
 use super::GcContext;
 use super::roots::{Roots, STORED_EXTENT_SIZE, get_own_runs};
@@ -122,10 +122,16 @@ impl GcContext<'_> {
             }
             let (mut stored, Head { shortcut, parent, .. }) =
                 (inherited[pair[0]].clone(), &inherited[pair[1] - 1].head);
-            let (mut head, link) = (stored.head.clone(), shortcut.as_ref().or(parent.as_ref()));
+            let link = shortcut.iter().chain(parent).find(|link| link.disk_id == inherited[pair[1]].head.id);
+            let mut head = stored.head.clone();
             protocol::head::set_shortcut(&mut head, link.expect("the next ancestor was found by this link").clone());
-            self.swap_head(&mut stored, head).await?;
+            if head != stored.head && !self.swap_head(&mut stored, head).await? {
+                continue;
+            }
+            let mut head = inherited[pair[1]].head.clone();
+            protocol::head::confirm_shortcut(&mut head, Successor { key: stored.key.clone(), disk_id: stored.head.id });
             inherited[pair[0]] = stored;
+            self.swap_head(&mut inherited[pair[1]], head).await?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod compaction;
 mod compatible_passes;
 mod deletions;
 mod entries;
+mod examinations;
 mod follow_up;
 mod fork_chains;
 mod gaps;
@@ -20,6 +21,7 @@ mod late_puts;
 mod maintenance;
 mod pins;
 mod purge_notices;
+mod references;
 mod relocation;
 mod requested_pass;
 mod retention;
@@ -43,12 +45,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use wakedisk_format::{DiskId, DiskKey, GcEntry, Head};
+use wakedisk_format::{DiskId, DiskKey, GcEntry, Head, Successor, keys};
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
 
 pub(crate) use self::awake::run_awake_collection;
 use self::awake_disks::AwakeDisks;
 use self::deletions::PendingDeletion;
+use self::examinations::ExaminationLocks;
 use self::follow_up::FollowUp;
 use self::jobs::Job;
 use self::purge_notices::PendingNotice;
@@ -72,6 +75,7 @@ use crate::util::supervisor::Supervisor;
 /// Bounds the heads that passes skip until the bucket is finalized, at about 50 bytes each.
 const MAX_EXAMINED_VERSION_COUNT: u64 = 1 << 20;
 const MAX_CACHED_PARENT_COUNT: u64 = 1024;
+const MAX_CACHED_SUCCESSOR_COUNT: u64 = 32_768;
 const CONCURRENT_DISK_COUNT: usize = 64;
 /// An awake disk observes its timers once in each pass interval, or this much later during a compaction.
 const MAX_OBSERVATION_DELAY: Duration = Duration::from_secs(3600);
@@ -94,6 +98,7 @@ struct DiskOutcome {
     affected_disks: Vec<DiskKey>,
     /// The disk that already owned this one's packs: its last successor, or the destination of its undelete.
     owner: Option<DiskKey>,
+    has_transferred: bool,
     has_unpublished_uploads: bool,
     is_maintenance_due: bool,
     maintenance_entry: Option<GcEntry>,
@@ -144,8 +149,11 @@ pub(crate) struct GcState {
     awake_disks: AwakeDisks,
     /// When each parent of awake disks was last read, and the id of its successor then.
     parent_successors: BoundedMap<DiskId, (Instant, Option<DiskId>)>,
+    /// The last known successor in the chain of each tombstone, with the boot time before it was read.
+    last_successors: BoundedMap<DiskId, (Duration, Successor)>,
     /// Bounds the memory of all jobs.
     examinations: Semaphore,
+    examination_locks: ExaminationLocks,
     /// The sleeping disks whose merges and compactions are running.
     maintained_keys: Mutex<BTreeSet<Option<DiskKey>>>,
     /// The garbage of awake disks, which is deleted in shared requests.
@@ -168,7 +176,9 @@ impl GcState {
             timers: VersionTimers::default(),
             awake_disks: AwakeDisks::new(),
             parent_successors: create_bounded_map(MAX_CACHED_PARENT_COUNT),
+            last_successors: create_bounded_map(MAX_CACHED_SUCCESSOR_COUNT),
             examinations: Semaphore::new(CONCURRENT_DISK_COUNT),
+            examination_locks: ExaminationLocks::default(),
             maintained_keys: Mutex::default(),
             pending_deletions: Mutex::default(),
             pending_notice: PendingNotice::default(),
@@ -364,7 +374,8 @@ impl<'a> GcContext<'a> {
 
     fn report_deletions(self, objects: &[(String, u64)]) {
         self.update_reports(|report| {
-            report.deleted_object_count += objects.len() as u64;
+            let is_counted = |(key, _): &&(String, u64)| !key.starts_with(keys::REFERENCES_PREFIX);
+            report.deleted_object_count += objects.iter().filter(is_counted).count() as u64;
             report.deleted_bytes += objects.iter().map(|(_, size)| size).sum::<u64>();
         });
     }

@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
-use super::GcContext;
+use super::{GcContext, Scope};
 use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::Release;
 
 /// The first pins are usually needed, and then the others are of no interest.
 const PINS_PER_PAGE: usize = 16;
+/// The snapshots whose pins are checked at once. An entry's examination of a disk with more trusts their listing.
+const MAX_CHECKED_SNAPSHOT_COUNT: usize = 16;
 
 pub(super) struct NeededPin {
     /// The pin's owner, if it is a fork that has been committed. A pin of format 1 has none: it keeps its whole snapshot.
@@ -26,7 +30,7 @@ enum PinState {
 }
 
 impl<'a> GcContext<'a> {
-    fn get_pin_store(self) -> PinStore<'a> {
+    pub(super) fn get_pin_store(self) -> PinStore<'a> {
         PinStore { store: &self.collector.store, requester: self.get_requester() }
     }
 
@@ -39,7 +43,7 @@ impl<'a> GcContext<'a> {
         Ok(releases)
     }
 
-    /// Returns the snapshots that have a needed pin, of `ids` or else of all.
+    /// Returns the snapshots that may have a needed pin, of `ids` or else of all.
     pub(super) async fn find_pinned_snapshots(
         self,
         disk_id: DiskId,
@@ -49,14 +53,18 @@ impl<'a> GcContext<'a> {
             return Ok(BTreeSet::new());
         }
         let mut pinned_ids = self.get_pin_store().list_pinned_snapshots(disk_id).await?;
-        self.charge_operations(2 + pinned_ids.len()).await;
+        self.charge_operations(3 + pinned_ids.len()).await;
         pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
-        for id in pinned_ids.clone() {
-            if self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?.is_empty() {
-                pinned_ids.remove(&id);
-            }
+        // A purged fork deletes its own pin, and has its parent examined. The audit finds the pins that a crash has left.
+        if self.scope == Scope::Entry && pinned_ids.len() > MAX_CHECKED_SNAPSHOT_COUNT {
+            return Ok(pinned_ids);
         }
-        Ok(pinned_ids)
+        let check_snapshot = |id: SnapshotId| async move {
+            let pins = self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?;
+            Ok(Vec::from_iter((!pins.is_empty()).then_some(id)))
+        };
+        let checks = stream::iter(pinned_ids).map(check_snapshot).buffered(MAX_CHECKED_SNAPSHOT_COUNT);
+        checks.try_concat().boxed().await.map(BTreeSet::from_iter)
     }
 
     /// Returns the first `max_count` needed pins after `cursor`, and deletes the other pins before them.
@@ -99,7 +107,10 @@ impl<'a> GcContext<'a> {
     /// Deletes `pin` unless it is needed. Returns false if it is known to be gone.
     pub(super) async fn collect_pin(self, pin: PinId) -> bool {
         let error = match self.check_pin(pin).await {
-            Ok(PinState::Needed(_)) => return true,
+            Ok(PinState::Needed(NeededPin { successor })) => {
+                OptionFuture::from(successor.map(|_| self.ensure_pin_copy(pin))).await;
+                return true;
+            }
             Ok(PinState::Absent) => return false,
             Ok(PinState::Unneeded(preconditions)) => self.delete_pins(&[pin], &preconditions).await.err(),
             Err(error) => Some(error),
@@ -129,20 +140,30 @@ impl<'a> GcContext<'a> {
     }
 
     async fn list_pins(self, cursor: PinCursor, limit: usize) -> Result<(Vec<PinId>, Option<PinCursor>)> {
-        let (pins, next_cursor) = self.get_pin_store().list_page(cursor, limit).await?;
-        self.charge_operations(2 + pins.len().min(PINS_PER_PAGE)).await;
+        let (pins, next_cursor) = self.get_pin_store().list_page_with_copies(cursor, limit).await?;
+        self.charge_operations(3 + pins.len().min(PINS_PER_PAGE)).await;
         Ok((pins, next_cursor))
     }
 
     async fn delete_pins(self, pins: &[PinId], preconditions: &[Precondition]) -> Result<()> {
-        self.delete_objects(&Vec::from_iter(pins.iter().map(|pin| (PinStore::format_key(*pin), 0))), preconditions)
-            .await
+        let object_keys = pins.iter().copied().flat_map(PinStore::list_object_keys);
+        self.delete_objects(&Vec::from_iter(object_keys.map(|key| (key, 0))), preconditions).await
+    }
+
+    /// Copies the pin of a committed fork, in scans and requested passes. An earlier release or a crash has left it without one.
+    pub(super) async fn ensure_pin_copy(self, pin: PinId) {
+        if self.scope != Scope::Entry && !self.is_dry_run {
+            self.charge_operations(1).await;
+            self.get_pin_store().ensure_pin_copy(pin).await;
+        }
     }
 
     async fn check_pin(self, pin: PinId) -> Result<PinState> {
         let (collector, requester) = (self.collector, self.get_requester());
         self.charge_operations(2).await;
-        let Some((body, etag)) = self.get_pin_store().read_pin(pin).await? else { return Ok(PinState::Absent) };
+        let Some(((body, etag), is_copy)) = self.get_pin_store().read_pin_or_copy(pin).await? else {
+            return Ok(PinState::Absent);
+        };
         let needed = PinState::Needed(NeededPin { successor: None });
         let Some(key) = body.get_fork_key() else {
             if !self.is_abandoned(&PinStore::format_key(pin), &etag) {
@@ -160,9 +181,17 @@ impl<'a> GcContext<'a> {
             }
         }
         // Rule `KeepPinOfLostHead`: a head precedes its pin, and is never deleted.
-        let Some(stored) = stored.filter(|stored| stored.head.id == pin.owner_id) else { return Ok(needed) };
-        let fork = collector.heads.follow_destinations(requester, stored).await?;
-        if !fork.head.is_pin_needed() {
+        let fork = match stored {
+            Some(stored) if stored.head.id == pin.owner_id => {
+                collector.heads.follow_destinations(requester, stored).await?
+            }
+            // `fsck --release-pin` of release 0.5.0 leaves the copy.
+            Some(occupant) if is_copy => return Ok(PinState::Unneeded(vec![occupant.to_precondition()])),
+            _ => return Ok(needed),
+        };
+        // A copy follows the commit, so such a head has been rolled back to its reservation.
+        let is_rolled_back = fork.head.was_never_live && self.get_pin_store().has_pin_copy(pin).await;
+        if !is_rolled_back && !self.needs_ancestors(&fork).await? {
             return Ok(PinState::Unneeded(vec![fork.to_precondition()]));
         }
         let is_successor_allowed = !fork.head.was_never_live && !matches!(body, Pin::Format1Fork(_));

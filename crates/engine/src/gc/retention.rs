@@ -9,7 +9,7 @@ use wakedisk_format::{DiskState, Head, Snapshot};
 use wakedisk_store::{Class, ETag};
 
 use super::timers::hash_version;
-use super::{DiskOutcome, GcContext, PUT_COST};
+use super::{DiskOutcome, GcContext, PUT_COST, Scope};
 use crate::bucket::{ClaimOutcome, HeadStore, StoredHead};
 use crate::error::Result;
 use crate::protocol;
@@ -104,6 +104,11 @@ impl GcContext<'_> {
             return Ok(());
         }
         if stored.head.state == DiskState::Moved {
+            // A release before 0.6.0 may have moved it.
+            if let Some(destination) = stored.head.destination.as_ref().filter(|_| self.scope == Scope::Scan) {
+                self.charge_writes(2).await;
+                collector.heads.write_head_references(requester, stored, destination).await;
+            }
             self.remove_index_entries(stored, false).await?;
         } else if self.is_abandoned(&HeadStore::format_key(&stored.key), &stored.etag) {
             self.charge_writes(2 * PUT_COST).await;

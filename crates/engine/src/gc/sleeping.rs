@@ -1,6 +1,8 @@
 //! Collecting one disk from its head in the store.
 
-use wakedisk_format::{DiskKey, DiskState, GcEntry, Head, LogState, Snapshot};
+use std::collections::BTreeSet;
+
+use wakedisk_format::{DiskId, DiskKey, DiskState, GcEntry, Head, LogState, Snapshot};
 use wakedisk_store::Class;
 
 use super::gaps::MAX_GAP_COUNT;
@@ -8,7 +10,7 @@ use super::inheritance::has_packs;
 use super::roots::Roots;
 use super::tombstones::SuccessorRole;
 use super::{DiskOutcome, GcContext, PUT_COST, Scope};
-use crate::bucket::{HeadWrite, StoredHead};
+use crate::bucket::{HeadWrite, StoredHead, check_later_packs};
 use crate::error::{EngineError, Result};
 use crate::packs::inventory::Inventory;
 use crate::protocol;
@@ -17,6 +19,7 @@ use crate::protocol;
 const MAX_ROUND_COUNT: usize = 8;
 /// A disk whose head changes during so many collections in a row is left to a later entry.
 const MAX_CONFLICT_COUNT: usize = 4;
+const MAX_RELEASE_ATTEMPT_COUNT: usize = 8;
 
 impl GcContext<'_> {
     /// Collects the disk at `key`, unless `entry` no longer applies to it.
@@ -86,6 +89,9 @@ impl GcContext<'_> {
         };
         let result = result.await;
         outcome.version = Some(stored.etag.clone());
+        if let Some(pin) = stored.head.get_parent_pin().filter(|_| stored.head.is_pin_needed()) {
+            self.ensure_pin_copy(pin).await;
+        }
         // A scan that changes nothing has found a purge that was announced long ago.
         let is_new = self.scope == Scope::Entry || stored.etag != initial_etag;
         if stored.head.state == DiskState::Deleted && !stored.head.was_never_live && is_new && !self.is_dry_run {
@@ -101,16 +107,10 @@ impl GcContext<'_> {
         result
     }
 
+    /// The entry of a sleep also applies to later epochs, because a short wake collects nothing.
     async fn is_applicable(self, entry: &GcEntry, stored: &StoredHead) -> Result<bool> {
-        let head = &stored.head;
-        if entry.epoch.is_none() && entry.expires_at.is_none() {
-            return Ok(true);
-        }
-        if head.state != DiskState::Live
-            || entry.epoch.is_some_and(|epoch| epoch != head.epoch)
-            || self.is_held(stored).await?
-        {
-            return Ok(false);
+        if stored.head.state != DiskState::Live {
+            return Ok(entry.epoch.is_none() && entry.expires_at.is_none());
         }
         let Some(expires_at) = entry.expires_at else { return Ok(true) };
         Ok(protocol::head::find_next_expiry(&self.load_all_snapshots(stored.clone()).await?.head) == Some(expires_at))
@@ -135,13 +135,14 @@ impl GcContext<'_> {
         if self.is_held(stored).await? {
             if self.scope != Scope::Scan {
                 self.notify_holder(stored);
-                self.delete_garbage(&self.load_all_snapshots(stored.clone()).await?, None, outcome).await?;
+                let stored = self.load_all_snapshots(stored.clone()).await?;
+                self.delete_garbage(&stored, None, &mut BTreeSet::new(), outcome).await?;
             }
             return Ok(false);
         }
         // Rule `SkipTransferredTombstone`.
         if let Some(successor) = stored.head.successor.clone() {
-            let role = self.release_successor(stored).await?;
+            let role = self.release_successor(stored, &successor).await?;
             if role != SuccessorRole::Released {
                 // A transfer does not change the successor's head, and the host that made it may have stopped since.
                 if is_successor_followed || role == SuccessorRole::OwnsPacks {
@@ -149,13 +150,14 @@ impl GcContext<'_> {
                     outcome.owner = owner.filter(|_| is_successor_followed || self.scope == Scope::Scan);
                 }
                 outcome.is_settled = true;
-                return self.delete_garbage_pages(stored).await.map(|()| false);
+                return self.delete_garbage_pages(stored, &mut BTreeSet::new()).await.map(|()| false);
             }
             outcome.affected_disks.push(successor.key);
         } else if stored.head.state == DiskState::Deleted && stored.head.is_pin_needed() {
             if !self.release_tombstone_snapshots(stored).await? {
                 return Ok(false);
             } else if let Some(successor) = &stored.head.successor {
+                outcome.has_transferred = true;
                 outcome.affected_disks.extend([successor.key.clone(), stored.key.clone()]);
                 return Ok(false);
             }
@@ -186,21 +188,22 @@ impl GcContext<'_> {
         outcome: &mut DiskOutcome,
     ) -> Result<()> {
         let (is_tombstone, has_just_slept) = (stored.head.state == DiskState::Deleted, slept_inventory.is_some());
-        for round in 0..=MAX_ROUND_COUNT {
-            let releases =
-                if is_tombstone { Default::default() } else { self.find_released_snapshots(&stored.head).await? };
-            if !releases.is_empty() {
-                let mut head = stored.head.clone();
-                protocol::head::release_snapshots(&mut head, &releases);
-                if !self.swap_head(stored, head).await? {
-                    break;
-                }
+        let mut checked_ids = BTreeSet::new();
+        // Its pins are deleted too, even if it has no garbage.
+        if !stored.head.is_pin_needed() {
+            if !self.check_references(&stored.key, &stored.head).await? {
+                return self.remove_index_entries(stored, false).await;
             }
-            let (mut roots, inventory) = self.delete_garbage(stored, slept_inventory.take(), outcome).await?;
+            checked_ids.insert(stored.head.id);
+        }
+        for round in 0..=MAX_ROUND_COUNT {
+            let is_current = is_tombstone || self.release_snapshots(stored).await?;
+            let (mut roots, inventory) =
+                self.delete_garbage(stored, slept_inventory.take(), &mut checked_ids, outcome).await?;
             let head = &stored.head;
             if !head.is_pin_needed() {
                 return self.finalize_tombstone(stored.clone(), outcome).await;
-            } else if is_tombstone {
+            } else if is_tombstone || !is_current {
                 break;
             }
             let next_expiry = protocol::head::find_next_expiry(head).filter(|_| head.state == DiskState::Live);
@@ -209,6 +212,8 @@ impl GcContext<'_> {
                 outcome.is_settled = !head.snapshots.iter().any(Snapshot::is_awaiting_release);
                 break;
             };
+            // Maintenance would raise the watermark above such a pack.
+            check_later_packs(&stored.key, head, inventory.keys().copied())?;
             let config = &self.collector.config.gc;
             if self.is_dry_run {
                 self.estimate_compaction(&plan.victims);
@@ -234,15 +239,37 @@ impl GcContext<'_> {
         Ok(())
     }
 
+    /// Drops what no pin needs of the snapshots of `stored`. Forks of the current content can swap the head faster than the
+    /// pins are checked, so a conflict applies the result to the newer version. Returns false if that is not possible.
+    async fn release_snapshots(self, stored: &mut StoredHead) -> Result<bool> {
+        let releases = self.find_released_snapshots(&stored.head).await?;
+        for _ in 0..MAX_RELEASE_ATTEMPT_COUNT {
+            let mut head = stored.head.clone();
+            protocol::head::release_snapshots(&mut head, &releases);
+            if head == stored.head || self.swap_head(stored, head).await? {
+                return Ok(true);
+            }
+            self.charge_operations(1).await;
+            let current = self.collector.heads.read_existing_head(self.get_requester(), &stored.key).await?;
+            let get_identity = |head: &Head| (head.id, head.state, head.epoch, head.holder.clone());
+            if get_identity(&current.head) != get_identity(&stored.head) || current.head.destination.is_some() {
+                break;
+            }
+            *stored = self.load_all_snapshots(current).await?;
+        }
+        Ok(false)
+    }
+
     /// Deletes the objects that `stored` owns and shows to be garbage. Returns its roots, and the packs that remain.
     /// `own_packs` replaces the listing of a disk that has inherited none.
     async fn delete_garbage(
         self,
         stored: &StoredHead,
         own_packs: Option<Inventory>,
+        checked_ids: &mut BTreeSet<DiskId>,
         outcome: &mut DiskOutcome,
     ) -> Result<(Roots, Inventory)> {
-        self.delete_garbage_pages(stored).await?;
+        self.delete_garbage_pages(stored, checked_ids).await?;
         let head = &stored.head;
         // A damaged ancestor does not keep the disk's own garbage stored.
         let inherited = self.find_inherited_disks(head).await;
@@ -258,6 +285,7 @@ impl GcContext<'_> {
         let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), list_packs);
         result?;
         let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
+        self.check_garbage(checked_ids, &stored.key, head, &garbage).await?;
         self.delete_objects(
             &garbage,
             &roots.list_preconditions(head, self.create_precondition(&stored.key, head), &garbage),

@@ -1,6 +1,8 @@
 //! Loading all snapshots of a head, and finding the pages of snapshots that are garbage.
 
-use wakedisk_format::{DiskState, keys};
+use std::collections::BTreeSet;
+
+use wakedisk_format::{DiskId, DiskState, keys};
 use wakedisk_store::ListedObject;
 
 use super::GcContext;
@@ -22,12 +24,15 @@ impl GcContext<'_> {
         }
     }
 
-    pub(super) async fn delete_garbage_pages(self, stored: &StoredHead) -> Result<()> {
-        self.delete_objects(
-            &self.list_garbage_pages(stored).await?,
-            &[self.create_precondition(&stored.key, &stored.head)],
-        )
-        .await
+    /// `checked_ids` is passed to [`Self::check_garbage`].
+    pub(super) async fn delete_garbage_pages(
+        self,
+        stored: &StoredHead,
+        checked_ids: &mut BTreeSet<DiskId>,
+    ) -> Result<()> {
+        let garbage = self.list_garbage_pages(stored).await?;
+        self.check_garbage(checked_ids, &stored.key, &stored.head, &garbage).await?;
+        self.delete_objects(&garbage, &[self.create_precondition(&stored.key, &stored.head)]).await
     }
 
     /// Returns the keys and sizes of the pages and directories that neither `stored` nor a later version references.

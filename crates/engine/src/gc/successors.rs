@@ -1,23 +1,53 @@
 //! Following a tombstone's successors to the disk that owns its packs.
 
-use wakedisk_format::{DiskKey, DiskState};
+use std::collections::BTreeSet;
+
+use wakedisk_format::{DiskId, DiskKey, DiskState, PackId, Successor};
 
 use super::GcContext;
 use super::roots::Roots;
 use crate::bucket::StoredHead;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 
 impl GcContext<'_> {
     /// Returns the last of the chain of successors of `stored`, unless a head in that chain is lost.
-    async fn find_owner(self, stored: &StoredHead) -> Result<Option<StoredHead>> {
-        let mut owner = stored.clone();
+    pub(super) async fn find_owner(self, stored: &StoredHead) -> Result<Option<StoredHead>> {
+        let (collector, cache) = (self.collector, &self.collector.state.last_successors);
+        let (mut owner, mut visited_ids, mut read_at) = (stored.clone(), Vec::new(), self.start_time);
         while let Some(successor) = owner.head.successor {
+            // Only a restore of the bucket shortens a chain.
+            let cached = cache.lock().get(&owner.head.id).cloned();
+            let successor = match cached.filter(|(time, _)| collector.logs.is_continuous_since(*time)) {
+                Some((time, successor)) => {
+                    read_at = read_at.min(time);
+                    successor
+                }
+                None => owner.head.shortcut_successor.unwrap_or(successor),
+            };
+            visited_ids.push(owner.head.id);
             self.charge_operations(1).await;
-            let resolved = self.collector.heads.resolve_disk(self.get_requester(), &successor.key, successor.disk_id);
+            let resolved = collector.heads.resolve_disk(self.get_requester(), &successor.key, successor.disk_id);
             let Some(next) = resolved.await?.into_head() else { return Ok(None) };
             owner = next;
         }
+        let (successor, mut cache) = (Successor { key: owner.key.clone(), disk_id: owner.head.id }, cache.lock());
+        visited_ids.into_iter().for_each(|disk_id| cache.insert(disk_id, (read_at, successor.clone())));
         Ok(Some(owner))
+    }
+
+    /// Returns a pack of `disk_id` that its descendant `owner` references.
+    pub(super) async fn find_referenced_pack(self, owner: StoredHead, disk_id: DiskId) -> Result<Option<PackId>> {
+        let owner = self.load_all_snapshots(owner).await?;
+        let mut roots = Roots::from_disk_id(owner.head.id);
+        roots.disk_ids.insert(disk_id);
+        if let Err(error) = self.update_roots(&mut roots, &owner.head).await {
+            // The pages of a version that has been replaced are garbage.
+            let current = self.collector.heads.read_existing_head(self.get_requester(), &owner.key).await?;
+            let conflict = EngineError::Conflict(format!("disk {} changed during its collection", owner.key.name));
+            return Err(if current == owner { error } else { conflict });
+        }
+        let mut packs = roots.current.max_usage.keys().chain(roots.snapshots.max_usage.keys());
+        Ok(packs.find(|pack| pack.disk_id == disk_id).copied())
     }
 
     /// Returns the key of the disk that owns the packs of the tombstone `stored`. If `has_packs`, also deletes those that
@@ -46,6 +76,7 @@ impl GcContext<'_> {
         roots.ancestor_preconditions = self.create_preconditions(&inherited);
         self.update_roots(&mut roots, &owner.head).await?;
         let garbage = roots.extract_garbage(&owner.head, &mut self.list_packs(&[ancestor.head.id].into()).await);
+        self.check_garbage(&mut BTreeSet::new(), &owner.key, &owner.head, &garbage).await?;
         let head_precondition = self.create_precondition(&owner.key, &owner.head);
         self.delete_objects(&garbage, &roots.list_preconditions(&owner.head, head_precondition, &garbage)).await
     }

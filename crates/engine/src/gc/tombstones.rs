@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskState, Head, Parent, TenantName};
+use wakedisk_format::{DiskState, Head, Parent, Snapshot, Successor, TenantName, keys};
 
 use super::pins::NeededPin;
 use super::{DiskOutcome, GcContext};
-use crate::bucket::{DeleteError, PinCursor, SnapshotQuery, StoredHead, has_confirmed_packs};
-use crate::error::Result;
+use crate::bucket::{DeleteError, PinCursor, ResolvedDisk, SnapshotQuery, StoredHead, has_confirmed_packs};
+use crate::error::{EngineError, Result};
 use crate::protocol;
 
 /// What a tombstone still needs its successor for.
@@ -44,9 +44,14 @@ impl GcContext<'_> {
     }
 
     /// Removes the successor of `stored` if it can name no pack of that disk or its ancestors.
-    pub(super) async fn release_successor(self, stored: &mut StoredHead) -> Result<SuccessorRole> {
+    pub(super) async fn release_successor(
+        self,
+        stored: &mut StoredHead,
+        successor: &Successor,
+    ) -> Result<SuccessorRole> {
         let mut head = stored.head.clone();
-        if !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty() {
+        let has_pin = !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty();
+        if has_pin || self.may_need_pin(successor).await? {
             self.charge_operations(3).await;
             if has_confirmed_packs(&self.collector.store, self.get_requester(), head.id).await? {
                 return Ok(SuccessorRole::OwnsPacks);
@@ -54,9 +59,26 @@ impl GcContext<'_> {
                 // Only its pin is still needed. Whoever finalizes its parent or its successor collects it again.
                 return self.remove_index_entries(stored, true).await.map(|()| SuccessorRole::OwnsAncestors);
             }
+            // Rule `ReleaseOnlyUnreferenced`: a lost pack may be restored.
+            let Some(owner) = self.find_owner(stored).await? else { return Ok(SuccessorRole::OwnsAncestors) };
+            if let Some(pack) = self.find_referenced_pack(owner, head.id).await? {
+                return Err(EngineError::from_missing_object(&keys::format_pack_key(pack)));
+            }
         }
         protocol::head::release_successor(&mut head);
         Ok(if self.swap_head(stored, head).await? { SuccessorRole::Released } else { SuccessorRole::OwnsAncestors })
+    }
+
+    /// Returns false only if the head of `successor` shows that its pin was released, and is not lost.
+    async fn may_need_pin(self, successor: &Successor) -> Result<bool> {
+        self.charge_operations(1).await;
+        Ok(match self.collector.heads.resolve_disk(self.get_requester(), &successor.key, successor.disk_id).await? {
+            // A successor has been live, whatever a restored version says.
+            ResolvedDisk::Found(stored) => stored.head.was_never_live || self.needs_ancestors(&stored).await?,
+            ResolvedDisk::Lost(_) => true,
+            // `fsck --release-pin` has given it up.
+            ResolvedDisk::Replaced => false,
+        })
     }
 
     /// See [`crate::bucket::HeadIndex::remove_entries`].
@@ -74,7 +96,7 @@ impl GcContext<'_> {
     }
 
     /// Returns whether `head` has a parent that is not known to be a final tombstone.
-    async fn has_ancestors(self, head: &Head) -> Result<bool> {
+    pub(super) async fn has_ancestors(self, head: &Head) -> Result<bool> {
         let Some(parent) = &head.parent else { return Ok(false) };
         self.charge_operations(1).await;
         let resolved = self.collector.heads.resolve_disk(self.get_requester(), &parent.key, parent.disk_id).await?;
@@ -98,7 +120,7 @@ impl GcContext<'_> {
         self.remove_entries(&stored, head.get_tenant_name(), false).await
     }
 
-    /// Returns whether the deletion of the pins of `head` may have released a snapshot of `parent`. That precedes this read,
+    /// Returns whether the deletion of the pins of `head` may have left work on `parent`. That precedes this read,
     /// so whoever marks the snapshot later finds no pin.
     async fn is_parent_affected(self, head: &Head, parent: &Parent) -> bool {
         if !self.is_without_snapshots(head) {
@@ -110,9 +132,17 @@ impl GcContext<'_> {
             let stored = heads.resolve_disk(requester, &parent.key, parent.disk_id).await.ok()?.into_head()?;
             heads.load_snapshot_by_id(requester, stored, parent.snapshot_id).await.ok()
         };
-        !read_parent.await.is_some_and(|StoredHead { head, .. }| {
-            head.state == DiskState::Live
-                && head.find_snapshot(parent.snapshot_id).is_some_and(|snapshot| !snapshot.is_awaiting_release())
-        })
+        let Some(StoredHead { head, .. }) = read_parent.await else { return true };
+        if head.state != DiskState::Live
+            || head.find_snapshot(parent.snapshot_id).is_none_or(Snapshot::is_awaiting_release)
+        {
+            return true;
+        } else if head.parent.is_none() {
+            return false;
+        }
+        // The last pin of a named snapshot has postponed the erasure of the packs that the parent may have inherited.
+        self.charge_operations(1).await;
+        let prefix = keys::format_snapshot_pins_prefix(parent.disk_id, parent.snapshot_id);
+        self.collector.store.list_page(requester, &prefix, None, 1).await.objects.is_empty()
     }
 }

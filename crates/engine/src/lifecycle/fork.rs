@@ -8,7 +8,7 @@ mod inherited_snapshots;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use wakedisk_block::{BlockDevice, SECTOR_SIZE};
 use wakedisk_format::{
     DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, ManifestRef, Parent, Pin, PinId, QuotaAmount, Snapshot,
@@ -17,7 +17,7 @@ use wakedisk_format::{
 use wakedisk_store::Class;
 
 pub use self::inherited_snapshots::InheritedSnapshot;
-use self::inherited_snapshots::pin_inherited_snapshots;
+use self::inherited_snapshots::{CONCURRENT_PIN_COUNT, pin_inherited_snapshots};
 use super::create::{Creation, NameClaim, Reservation, restore_first_version};
 use super::interruption::InterruptionPolicy::RequireWrites;
 use super::snapshots::{MAX_SNAPSHOT_COUNT, get_snapshot, refuse_missing_snapshot, refuse_snapshot_over_limit};
@@ -182,22 +182,32 @@ impl ForkCreation {
             let (head, is_newest, ()) =
                 futures::join!(self.pin_snapshot(&stored, parent.clone(), pin), is_newest, write_markers);
             let head = head?.filter(|_| is_newest);
-            if let Some(head) = &head {
+            if let Some((head, _)) = &head {
                 // The parent may have grown since it was read.
                 self.admission.reserve_amount(tenant_name, QuotaAmount::from_disk(head.size)).await?;
             }
             check_request_scope(&*self.manager.environment).map(|()| head)
         };
         match run_until_request_end(prepare_commit.boxed()).await.flatten() {
-            Ok(Some(mut head)) => {
+            Ok(Some((mut head, pins))) => {
                 protocol::head::set_tenant(&mut head, tenant);
-                self.commit_fork(&stored, head, pin, keys, prefetch).boxed().await
+                let fork = self.commit_fork(&stored, head, pin, keys, prefetch).boxed().await?;
+                Ok(fork.inspect(|_| self.start_pin_copies(pins, Pin::Fork(stored.key))))
             }
             result => {
                 let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(&parent, pin));
                 cancellation.and(result).map(|_| None)
             }
         }
+    }
+
+    /// Rule `CopyEachPin`. The copies follow the commit, and so also show it. The audit adds those that a crash prevents.
+    fn start_pin_copies(&self, pins: Vec<PinId>, body: Pin) {
+        let manager = self.manager.clone();
+        self.manager.environment.spawn(async move {
+            let create_copy = |pin| manager.get_pin_store().create_pin_copy(pin, &body);
+            stream::iter(pins).for_each_concurrent(CONCURRENT_PIN_COUNT, create_copy).await;
+        });
     }
 
     /// Rule `KeepPinWhileUndecided`: the owner of `pin` is known never to be committed.
@@ -269,8 +279,13 @@ impl ForkCreation {
         Ok(Source { parent, tenant: self.admit_fork(parent_tenant.as_ref(), size).await?, manifest: None })
     }
 
-    /// Creates `pin`, and returns the live version of `reservation`, or `None` if the attempt must be repeated.
-    async fn pin_snapshot(&self, reservation: &StoredHead, mut parent: Parent, pin: PinId) -> Result<Option<Head>> {
+    /// Creates `pin`, and returns the live version of `reservation` with all its pins, or `None` if the attempt must be repeated.
+    async fn pin_snapshot(
+        &self,
+        reservation: &StoredHead,
+        mut parent: Parent,
+        pin: PinId,
+    ) -> Result<Option<(Head, Vec<PinId>)>> {
         let (manager, body) = (&self.manager, Pin::Fork(reservation.key.clone()));
         check_request_scope(&*manager.environment)?;
         if self.specification.snapshot_name.is_none() {
@@ -282,13 +297,14 @@ impl ForkCreation {
             None => self.add_marked_snapshot(&mut parent).await?,
         };
         let inherited = &self.specification.inherited_snapshots;
-        let snapshots = Box::pin(pin_inherited_snapshots(manager, reservation, &parent, inherited)).await?;
+        let (snapshots, other_pins) =
+            Box::pin(pin_inherited_snapshots(manager, reservation, &parent, inherited)).await?;
         Ok(snapshot.map(|snapshot| {
             let mut head = reservation.head.clone();
             protocol::head::commit_fork(&mut head, parent, &snapshot);
             protocol::head::inherit_snapshots(&mut head, snapshots);
             protocol::head::set_labels(&mut head, self.specification.labels.clone());
-            head
+            (head, [vec![pin], other_pins].concat())
         }))
     }
 

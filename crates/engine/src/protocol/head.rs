@@ -397,9 +397,9 @@ pub(crate) fn transfer_packs(head: &mut Head, successor: Successor) {
     head.successor = Some(successor);
 }
 
-/// The successor's pin is released, or rules `FinalizeOnlyWithoutPacks` and `FinalizeOnlyAfterParent` hold.
+/// The successor needs no pin, or rules `FinalizeOnlyWithoutPacks`, `ReleaseOnlyUnreferenced` and `FinalizeOnlyAfterParent` hold.
 pub(crate) fn release_successor(head: &mut Head) {
-    (head.successor, head.shortcut) = (None, None);
+    (head.successor, head.shortcut, head.shortcut_successor) = (None, None, None);
 }
 
 /// The caller found that `ancestor` has transferred its packs to `head`, through ancestors that have no packs. Both
@@ -407,6 +407,20 @@ pub(crate) fn release_successor(head: &mut Head) {
 pub(crate) fn set_shortcut(head: &mut Head, ancestor: Parent) {
     assert!(head.successor.is_some(), "disk {} has no successor", head.id);
     head.shortcut = Some(ancestor);
+}
+
+/// Rule `ConfirmShortcutAtAncestor`: follows the [`set_shortcut`] of `descendant` to `head`.
+pub(crate) fn confirm_shortcut(head: &mut Head, descendant: Successor) {
+    assert!(head.successor.is_some(), "disk {} has no successor", head.id);
+    head.shortcut_successor = Some(descendant);
+}
+
+/// Returns whether only a later version of `head` can have uploaded its own pack at `position`. A pack of maintenance
+/// precedes the swap that begins its epoch, and an import has epoch 0.
+pub(crate) fn is_pack_of_later_version(head: &Head, position: PackPosition) -> bool {
+    let is_maintenance = position.sequence >= PackPosition::FIRST_RECOVERY_SEQUENCE;
+    let has_epoch = head.state != DiskState::Deleted || head.was_never_live;
+    has_epoch && position.epoch > head.epoch + u64::from(is_maintenance)
 }
 
 // Transitions of both held and released heads.

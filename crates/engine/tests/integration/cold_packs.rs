@@ -39,7 +39,7 @@ async fn audit_reads_cold_packs_only_of_a_disk_with_an_orphan() {
         let mut pack = keys::parse_pack_key(&cluster.store.list_keys(&format!("packs/{fork_id}"))[0]).unwrap();
         pack.position = PackPosition {
             epoch: host.engine.get_disk_info(&"fork".parse().unwrap()).await.unwrap().epoch + 1,
-            sequence: 1,
+            sequence: PackPosition::FIRST_RECOVERY_SEQUENCE | 1,
         };
         cluster.store.set_object(&keys::format_pack_key(pack), Some("orphan".into()));
         sleep_seconds(900).await;

@@ -50,7 +50,9 @@ async fn shares_disks_between_hosts_and_then_only_polls_the_queue() {
     };
     join_all((0..600).map(prepare_disk)).await;
     writer.engine.shut_down().await.unwrap();
-    let start_host = |_| cluster.start_configured_host(|config| config.gc.audit_interval = Duration::MAX);
+    // At this rate the work outlasts a poll of every host, whichever polls first.
+    let start_host =
+        |_| cluster.start_configured_host(|config| (config.gc.audit_interval, config.gc.rate) = (Duration::MAX, 100.0));
     let hosts = join_all((0..3).map(start_host)).await;
     hosts.iter().for_each(|host| host.connection.set_latency(20..200));
     sleep_seconds(120).await;
@@ -59,7 +61,11 @@ async fn shares_disks_between_hosts_and_then_only_polls_the_queue() {
     let get_examined_count = |host: &Host| host.get_metric("gc_examined_disks");
     // Each of the 1,200 sleeps and 300 purges has an entry.
     assert_eq!(hosts.iter().map(get_examined_count).sum::<f64>(), 1500.0);
-    assert!(hosts.iter().all(|host| get_examined_count(host) > 0.0));
+    assert!(
+        hosts.iter().all(|host| get_examined_count(host) > 0.0),
+        "{:?}",
+        Vec::from_iter(hosts.iter().map(get_examined_count))
+    );
 
     let requests = hosts[0].record_requests();
     sleep_seconds(100).await;

@@ -29,7 +29,7 @@ async fn create_base(host: &Host, name: &str) -> Image {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lists_only_the_packs_from_the_wake_of_a_fork_to_its_collection() {
+async fn lists_only_the_references_and_packs_from_the_wake_of_a_fork_to_its_collection() {
     let cluster = Cluster::default();
     let host = start_default_host(&cluster, |_| {}).await;
     let mut image = create_base(&host, "base").await;
@@ -52,7 +52,7 @@ async fn lists_only_the_packs_from_the_wake_of_a_fork_to_its_collection() {
     };
     let mut requests = requests.lock().clone();
     requests.retain(|(method, key)| *method == Method::List && is_disk_key(key));
-    assert_eq!(requests, [(Method::List, format!("packs/{}/", disk.id()))]);
+    assert_eq!(requests, ["references", "packs"].map(|prefix| (Method::List, format!("{prefix}/{}/", disk.id()))));
     assert_eq!(["packs/", "pins/", "gc/queue/"].map(|prefix| cluster.count_objects(prefix)), [1, 0, 0]);
 }
 

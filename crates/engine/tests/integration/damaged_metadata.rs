@@ -599,7 +599,7 @@ async fn collection_keeps_the_pin_of_a_fork_whose_head_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn data_of_a_lost_successor_is_collected_once_its_pin_is_deleted() {
+async fn data_of_a_lost_successor_is_collected_once_its_pin_is_deleted_and_its_head_purged() {
     let cluster = Cluster::default();
     let host = cluster.start_host().await;
     create_fork_of_purged_disk(&host, "fork").await;
@@ -610,10 +610,10 @@ async fn data_of_a_lost_successor_is_collected_once_its_pin_is_deleted() {
     assert!(problems.len() == 1 && problems[0].contains(pin_key.rsplit('/').next().unwrap()), "problems={problems:?}");
     cluster.store.set_object(&pin_key, None);
     host.run_collection(Default::default()).await;
-    cluster.assert_no_data();
-    host.collect_garbage().await;
-    assert_eq!(host.check_disks().await.problems.len(), 1);
+    assert_eq!((cluster.count_objects("packs/"), host.check_disks().await.problems.len()), (1, 1));
     host.engine.purge_damaged_heads(&parse_name("fork")).await.unwrap();
+    host.collect_garbage().await;
+    cluster.assert_no_data();
     assert_eq!(host.check_disks().await.problems, [""; 0]);
 }
 

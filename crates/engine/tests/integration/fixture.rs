@@ -212,6 +212,8 @@ impl Cluster {
 
     pub fn assert_no_data(&self) {
         assert_eq!([self.store.list_keys("packs/"), self.store.list_keys("pins/")].concat(), [""; 0]);
+        let is_pin_copy = |key: &String| wakedisk_format::keys::parse_pin_copy_key(key).is_some();
+        assert_eq!(self.store.list_keys("references/").into_iter().find(is_pin_copy), None);
     }
 
     /// Asserts that a new host reads `expected` from the disk, and that fsck finds nothing.

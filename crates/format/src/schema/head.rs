@@ -45,6 +45,7 @@ define_message!(Head => HeadMessage {
     // Tag 155 is that of `HeadPaddingMessage`.
     #[prost(uint64, tag = "156")] label_version: u64,
     #[prost(message, optional, tag = "25")] shortcut: Option<ParentMessage>,
+    #[prost(message, optional, tag = "26")] shortcut_successor: Option<SuccessorMessage>,
     #[prost(message, optional, tag = "110")] tenant: Option<DiskTenantMessage>,
 });
 

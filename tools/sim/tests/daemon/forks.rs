@@ -53,7 +53,8 @@ async fn commit_of_a_fork_is_also_its_wake() {
         None
     });
     host.client.fork_disk("parent", Some("base"), &build_request(WakeRequest::default())).await.unwrap();
-    assert_eq!(Vec::from_iter(methods.try_iter()), [Method::Put; 2]);
+    // The reads show that the key is unused.
+    assert_eq!(Vec::from_iter(methods.try_iter().skip_while(|method| *method == Method::Get)), [Method::Put; 2]);
 }
 
 #[tokio::test(start_paused = true)]

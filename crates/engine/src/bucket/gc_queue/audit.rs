@@ -11,11 +11,12 @@ use super::{GcQueue, add_duration, read_object};
 
 /// The prefixes that the audit scans, each with the number of keys in one step. Only `heads/` grows with purged disks. It
 /// shows the late uploads to their tombstones, and the heads that lack an entry in the indexes.
-fn list_scanned_prefixes() -> [(&'static str, usize); 6] {
+fn list_scanned_prefixes() -> [(&'static str, usize); 7] {
     [
         (IndexKind::Live.get_prefix(), 32),
         (IndexKind::Deleted.get_prefix(), 8),
         ("pins/", 32),
+        (keys::REFERENCES_PREFIX, 8),
         (keys::LABEL_ENTRIES_PREFIX, 32),
         (keys::TENANT_ENTRIES_PREFIX, 32),
         (keys::HEADS_PREFIX, 4),
@@ -28,7 +29,8 @@ pub(crate) fn parse_gc_entry(object_key: &str) -> Option<GcEntry> {
     let (tenant, tenant_key) = TenantIndex::parse_key(object_key).unzip();
     let key = parse_index_key(IndexKind::Live).or(parse_index_key(IndexKind::Deleted)).or(tenant_key);
     let label_entries = Vec::from_iter(LabelEntry::parse_key(object_key));
-    let entry = GcEntry { key, pin: keys::parse_pin_key(object_key), label_entries, tenant, ..GcEntry::default() };
+    let pin = keys::parse_pin_key(object_key).or_else(|| keys::parse_pin_copy_key(object_key));
+    let entry = GcEntry { key, pin, label_entries, tenant, ..GcEntry::default() };
     (entry != GcEntry::default()).then_some(entry)
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use wakedisk_format::keys::{IndexKind, LabelEntry, TenantIndex};
+use wakedisk_format::keys::{IndexKind, LabelEntry, TenantIndex, format_head_reference_keys};
 use wakedisk_format::{DiskKey, DiskState, Head, Labels, TenantName};
 use wakedisk_store::Requester;
 
@@ -27,6 +27,11 @@ pub(super) fn needs_tenant_entry(head: &Head) -> bool {
 
 pub(super) fn format_tenant_entry_key(key: &DiskKey, head: &Head) -> Option<String> {
     head.get_tenant_name().map(|tenant| TenantIndex(tenant).format_entry_key(key))
+}
+
+/// Returns the references that must precede the link of `stored`, if it is the reservation of an undelete.
+fn list_head_references(StoredHead { key, head, .. }: &StoredHead) -> Vec<String> {
+    head.get_undelete_source().into_iter().flat_map(|source| format_head_reference_keys(head.id, source, key)).collect()
 }
 
 impl IndexWriter {
@@ -53,6 +58,7 @@ impl IndexWriter {
         if stored.head.state == DiskState::Creating {
             self.start_entry_write(requester, stored, IndexKind::Live.format_entry_key(&stored.key));
             self.start_tenant_entry(requester, stored, stored.head.get_tenant_name().cloned().as_ref());
+            list_head_references(stored).into_iter().for_each(|key| self.start_entry_write(requester, stored, key));
             // GC finds the packs of an abandoned import through its entry.
             if stored.head.reservation.is_none() {
                 self.ensure_live_entries(requester, stored).await;
@@ -79,11 +85,12 @@ impl IndexWriter {
         }
     }
 
-    /// Returns once the indexes of live heads, of labels and of its tenant have `stored`.
+    /// Returns once the indexes of live heads, of labels and of its tenant have `stored`, and an undelete has its references.
     pub async fn ensure_live_entries(&self, requester: Requester, stored: &StoredHead) {
         let label_entries = get_label_entries(&stored.key, &stored.head);
         let object_keys =
             label_entries.iter().map(LabelEntry::format_key).chain(format_tenant_entry_key(&stored.key, &stored.head));
+        let object_keys = object_keys.chain(list_head_references(stored));
         self.ensure_entries(requester, stored, object_keys.chain([IndexKind::Live.format_entry_key(&stored.key)]))
             .await;
     }

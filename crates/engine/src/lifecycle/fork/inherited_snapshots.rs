@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::lifecycle::DiskManager;
 use crate::lifecycle::snapshots::refuse_missing_snapshot;
 
-const CONCURRENT_PIN_COUNT: usize = 64;
+pub(super) const CONCURRENT_PIN_COUNT: usize = 64;
 
 /// A snapshot that a fork has from its creation.
 #[derive(Debug, Clone)]
@@ -47,25 +47,23 @@ async fn read_sources(
     inherited.iter().map(find_source).collect()
 }
 
-/// Returns the snapshots for the fork that `reservation` becomes. GC releases their pins if it is cancelled.
+/// Returns the snapshots for the fork that `reservation` becomes, and its further pins. GC releases those if it is cancelled.
 pub(super) async fn pin_inherited_snapshots(
     manager: &DiskManager,
     reservation: &StoredHead,
     parent: &Parent,
     inherited: &[InheritedSnapshot],
-) -> Result<Vec<Snapshot>> {
+) -> Result<(Vec<Snapshot>, Vec<PinId>)> {
     if inherited.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let pinned_ids: BTreeSet<_> =
         read_sources(manager, parent, inherited).await?.iter().map(|source| source.id).collect();
     let body = &Pin::Fork(reservation.key.clone());
-    let create_pin = |snapshot_id| async move {
-        let pin = PinId { disk_id: parent.disk_id, snapshot_id, owner_id: reservation.head.id };
-        manager.get_pin_store().create_pin(pin, body, None).await;
-    };
-    let other_ids: Vec<_> = pinned_ids.iter().copied().filter(|id| *id != parent.snapshot_id).collect();
-    stream::iter(other_ids).for_each_concurrent(CONCURRENT_PIN_COUNT, create_pin).await;
+    let build_pin = |snapshot_id| PinId { disk_id: parent.disk_id, snapshot_id, owner_id: reservation.head.id };
+    let other_pins: Vec<_> = pinned_ids.iter().copied().filter(|id| *id != parent.snapshot_id).map(build_pin).collect();
+    let create_pin = |pin| manager.get_pin_store().create_pin(pin, body, None);
+    stream::iter(other_pins.clone()).for_each_concurrent(CONCURRENT_PIN_COUNT, create_pin).await;
 
     // Rules `ConfirmAfterPin` and `ForkConfirmedManifest`.
     let sources = read_sources(manager, parent, inherited).await?;
@@ -82,5 +80,5 @@ pub(super) async fn pin_inherited_snapshots(
         }),
         false => Err(refuse_missing_snapshot(&parent.key.name, &inherited.source_name)),
     };
-    sources.into_iter().zip(inherited).map(build_snapshot).collect()
+    Ok((sources.into_iter().zip(inherited).map(build_snapshot).collect::<Result<_>>()?, other_pins))
 }

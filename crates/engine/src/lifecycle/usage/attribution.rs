@@ -4,7 +4,7 @@
 //! a descendant. A fork has one more pin for each snapshot that it has inherited. A purged disk gets no new pin, so the
 //! result changes only when it loses one.
 
-use wakedisk_format::{DiskId, DiskState, Head, PinId};
+use wakedisk_format::{DiskId, DiskState, Head, PinId, Successor};
 use wakedisk_store::Requester;
 
 use crate::bucket::{HeadStore, PinCursor, PinStore};
@@ -53,9 +53,9 @@ impl Attribution<'_> {
             let end_index = pins.iter().position(|pin| pin.owner_id == fork_id);
             cursors.extend(next_cursor.filter(|_| end_index.is_none()));
             for pin in &pins[..end_index.unwrap_or(pins.len())] {
-                match self.read_fork_state(*pin).await {
-                    Ok(Some(DiskState::Live | DiskState::SoftDeleted)) => return Ok(true),
-                    Ok(Some(DiskState::Deleted)) => cursors.push(PinCursor::from_disk(pin.owner_id)),
+                match self.read_last_successor(*pin).await {
+                    Ok(Some((_, DiskState::Live | DiskState::SoftDeleted))) => return Ok(true),
+                    Ok(Some((disk_id, DiskState::Deleted))) => cursors.push(PinCursor::from_disk(disk_id)),
                     // A damaged disk has no usage.
                     Ok(_) | Err(EngineError::Damaged(_)) => {}
                     Err(error) => return Err(error),
@@ -65,10 +65,17 @@ impl Attribution<'_> {
         Ok(false)
     }
 
-    /// Returns `None` unless the owner of `pin` is a fork that has a head.
-    async fn read_fork_state(&self, pin: PinId) -> Result<Option<DiskState>> {
+    /// Returns the id and the state of the fork that owns `pin`, or of its last successor, unless that has no head.
+    async fn read_last_successor(&self, pin: PinId) -> Result<Option<(DiskId, DiskState)>> {
         let Some((body, _)) = self.pins.read_pin(pin).await? else { return Ok(None) };
-        let Some(key) = body.get_fork_key() else { return Ok(None) };
-        Ok(self.heads.resolve_disk(self.requester, key, pin.owner_id).await?.into_head().map(|fork| fork.head.state))
+        let mut next = body.get_fork_key().map(|key| Successor { key: key.clone(), disk_id: pin.owner_id });
+        while let Some(Successor { key, disk_id }) = next {
+            let Some(stored) = self.heads.resolve_disk(self.requester, &key, disk_id).await?.into_head() else { break };
+            next = stored.head.shortcut_successor.or(stored.head.successor);
+            if next.is_none() {
+                return Ok(Some((disk_id, stored.head.state)));
+            }
+        }
+        Ok(None)
     }
 }

@@ -1,5 +1,6 @@
 //! Objects that are lost, rolled back to an earlier version, or left over from a later state of the bucket.
 
+mod collection;
 mod heads;
 
 use bytes::Bytes;

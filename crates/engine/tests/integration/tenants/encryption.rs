@@ -83,6 +83,8 @@ async fn forks_of_a_shared_base_share_its_packs_and_cache_entries() {
     host.create_tenant_disk("base", Some("images")).await.unwrap();
     let base = host.update_disk("base", &Image::default(), 0..1024).await;
     let (pack_bytes, cache_bytes) = (cluster.get_pack_bytes(), host.get_metric("cache_bytes"));
+    // Both forks are read before the first uploads its access history.
+    host.connection.set_latency(1..2);
     let requests = host.record_requests();
     for name in ["first", "second"] {
         host.fork_for_tenant(name, "base", Some(name)).await.unwrap();

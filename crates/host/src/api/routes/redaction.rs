@@ -14,7 +14,7 @@ use crate::auth::tokens::Principal;
 /// The fields that can quote a failure of the host, which need not concern the caller's disk.
 const DIAGNOSTIC_FIELDS: [&str; 5] = ["message", "error", "stall_reason", "failure", "cause"];
 /// The first segments of the keys that have a disk's name or id. A test checks them against `docs/internals/formats.md`.
-const DISK_KEY_KINDS: [&str; 13] = [
+const DISK_KEY_KINDS: [&str; 14] = [
     "backups",
     "deleted",
     "heads",
@@ -25,6 +25,7 @@ const DISK_KEY_KINDS: [&str; 13] = [
     "packs",
     "pins",
     "quotas",
+    "references",
     "snapshots",
     "tenants",
     "undeletes",

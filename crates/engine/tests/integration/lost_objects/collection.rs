@@ -1,0 +1,277 @@
+//! GC while an object is lost or rolled back, and after a restore over later objects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use wakedisk_engine::{GcOptions, GcReport};
+use wakedisk_format::{DiskState, Head, keys};
+use wakedisk_test_support::MemoryStore;
+
+use super::{read_head, remove_object, replace_by_fork};
+use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+
+/// The prefixes of the objects that belong to disks.
+const DISK_PREFIXES: [&str; 7] = ["deleted/", "heads/", "live/", "packs/", "pins/", "references/", "snapshots/"];
+
+/// Every version that each object has had, oldest first.
+type Versions = BTreeMap<String, Vec<Bytes>>;
+
+fn record_versions(cluster: &Cluster) -> Arc<Mutex<Versions>> {
+    let versions = Arc::<Mutex<Versions>>::default();
+    let shared = versions.clone();
+    cluster.store.set_observer(move |key, _, object| {
+        if DISK_PREFIXES.iter().any(|prefix| key.starts_with(prefix)) {
+            shared.lock().entry(key.to_owned()).or_default().extend(object.cloned());
+        }
+    });
+    versions
+}
+
+/// Runs the passes that one state of the bucket can need, on a new host for which every retention has ended.
+async fn run_passes(cluster: &Cluster) -> GcReport {
+    let (host, mut report) = (cluster.start_host().await, GcReport::default());
+    for _ in 0..3 {
+        report = host.run_collection(GcOptions::default()).await;
+        sleep_seconds(2).await;
+    }
+    host.engine.shut_down().await.unwrap();
+    report
+}
+
+async fn start_host(cluster: &Cluster) -> Host {
+    cluster
+        .start_configured_host(|config| {
+            (config.gc.is_enabled, config.gc.delete_retention) = (false, Duration::from_secs(3))
+        })
+        .await
+}
+
+async fn rename_disk(host: &Host, name: &str, new_name: &str) {
+    host.engine.soft_delete_disk(&parse_name(name)).await.unwrap();
+    host.engine.undelete_disk(&parse_name(name), None, &parse_name(new_name)).await.unwrap();
+}
+
+fn copy_cluster(cluster: &Cluster) -> Cluster {
+    Cluster { store: cluster.store.copy(), host_count: 1000.into(), ..Cluster::default() }
+}
+
+fn restore_objects(cluster: &Cluster, copy: &MemoryStore) {
+    copy.list_keys("").iter().for_each(|key| cluster.store.set_object(key, copy.get_object(key)));
+}
+
+/// Builds a bucket with each relation between disks, and returns the content of the live ones.
+async fn create_related_disks(host: &Host) -> BTreeMap<&'static str, Image> {
+    let mut images = BTreeMap::new();
+    let fork_disk = async |name, parent, image: &Image, block| {
+        host.create_fork(name, parent, "base").await;
+        host.update_disk(name, image, [block]).await
+    };
+    // A live parent that has overwritten its deleted snapshot.
+    let image = host.create_filled_disk("live", 8).await;
+    host.create_snapshot("live", "base").await;
+    images.insert("live-fork", fork_disk("live-fork", "live", &image, 9).await);
+    host.delete_snapshot("live", "base").await;
+    images.insert("live", host.update_disk("live", &image, 0..8).await);
+    // A purged parent with two forks, of which one is undeleted.
+    let image = host.create_filled_disk("shared", 8).await;
+    host.create_snapshot("shared", "base").await;
+    images.insert("left", fork_disk("left", "shared", &image, 9).await);
+    let image = fork_disk("first-name", "shared", &image, 10).await;
+    host.delete_disk("shared").await;
+    rename_disk(host, "first-name", "right").await;
+    images.insert("right", host.update_disk("right", &image, [11]).await);
+    // A chain with a shortcut to an undeleted ancestor.
+    let image = host.create_filled_disk("old-root", 8).await;
+    rename_disk(host, "old-root", "root").await;
+    for (parent, name) in [("root", "first"), ("first", "second"), ("second", "survivor")] {
+        replace_by_fork(host, parent, name).await;
+    }
+    images.insert("survivor", image);
+    // A reused name, whose parent is purged after the last collection.
+    let image = host.create_filled_disk("first", 8).await;
+    host.create_snapshot("first", "base").await;
+    images.insert("heir", fork_disk("heir", "first", &image, 9).await);
+    host.collect_garbage().await;
+    host.delete_disk("first").await;
+    images
+}
+
+/// Replaces the object at `key` by `replacement` during GC, puts it back, and verifies every disk before and after more GC.
+async fn check_replacement(original: &Cluster, images: &BTreeMap<&str, Image>, key: &str, replacement: Option<&Bytes>) {
+    let head = replacement.and_then(|object| Head::decode(key, object).ok());
+    let is_reservation = head.as_ref().is_some_and(|head| head.state == DiskState::Creating);
+    println!("key={key} is_lost={} head={:?}", replacement.is_none(), head.map(|head| (head.state, head.swap_count)));
+    let (cluster, object) = (copy_cluster(original), original.store.get_object(key));
+    cluster.store.set_object(key, replacement.cloned());
+    run_passes(&cluster).await;
+    // An object that had been deleted stays, as a leftover.
+    if object.is_some() {
+        cluster.store.set_object(key, object);
+    }
+    assert_eq!(run_passes(&cluster).await.errors, [""; 0]);
+    let host = cluster.start_host().await;
+    for (name, image) in images {
+        image.assert_equal(&*host.wake_disk(name).await).await;
+    }
+    let mut problems = host.check_disks().await.problems;
+    // GC cancels a restored reservation, and removes its entry.
+    problems.retain(|problem| !(is_reservation && problem.contains("--repair-index")));
+    assert_eq!(problems, [""; 0]);
+    host.process.crash();
+}
+
+#[tokio::test(start_paused = true)]
+async fn putting_back_any_lost_object_restores_every_disk() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster).await;
+    let images = create_related_disks(&host).await;
+    host.engine.shut_down().await.unwrap();
+    for key in DISK_PREFIXES.iter().flat_map(|prefix| cluster.store.list_keys(prefix)) {
+        check_replacement(&cluster, &images, &key, None).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn putting_back_any_rolled_back_object_restores_every_disk() {
+    let cluster = Cluster::default();
+    let (versions, host) = (record_versions(&cluster), start_host(&cluster).await);
+    let images = create_related_disks(&host).await;
+    host.engine.shut_down().await.unwrap();
+    let versions = std::mem::take(&mut *versions.lock());
+    for (key, objects) in &versions {
+        for object in objects.iter().filter(|object| cluster.store.get_object(key).as_ref() != Some(object)) {
+            check_replacement(&cluster, &images, key, Some(object)).await;
+        }
+    }
+}
+
+async fn create_successor() -> (Cluster, Image) {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 8).await;
+    replace_by_fork(&host, "parent", "fork").await;
+    (cluster, image)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_packs_of_a_successor_whose_only_pin_is_lost() {
+    let (cluster, image) = create_successor().await;
+    // A pin of release 0.5.0 has no copy.
+    cluster.store.list_keys("references/").iter().for_each(|key| cluster.store.set_object(key, None));
+    let [key] = cluster.store.list_keys("pins/").try_into().unwrap();
+    let pin = remove_object(&cluster, &key);
+    run_passes(&cluster).await;
+    cluster.store.set_object(&key, pin);
+    cluster.assert_content("fork", &image).await;
+    run_passes(&cluster).await;
+    assert_eq!(cluster.count_objects("references/"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_the_lost_pack_of_a_purged_parent_and_keeps_it_once_restored() {
+    let (cluster, image) = create_successor().await;
+    let [key] = cluster.store.list_keys("packs/").try_into().unwrap();
+    let pack = remove_object(&cluster, &key);
+    assert!(run_passes(&cluster).await.errors.iter().any(|error| error.contains(&key)));
+    cluster.store.set_object(&key, pack);
+    assert_eq!(run_passes(&cluster).await.errors, [""; 0]);
+    cluster.assert_content("fork", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_data_of_a_fork_that_the_restored_head_of_its_parent_does_not_know() {
+    for is_purged in [false, true] {
+        let (cluster, key) = (Cluster::default(), "heads/parent/00000000");
+        let host = cluster.start_host().await;
+        let image = host.create_filled_disk("parent", 8).await;
+        let outdated_head = cluster.store.get_object(key);
+        host.create_snapshot("parent", "base").await;
+        host.create_fork("fork", "parent", "base").await;
+        let head = cluster.store.get_object(key);
+        cluster.store.set_object(key, outdated_head);
+        let host = cluster.start_collecting_host().await;
+        let disk = host.wake_disk("parent").await;
+        Image::default().write_blocks(&disk, 0..8).await;
+        host.engine.resize_disk(&parse_name("parent"), 2 << 30).await.unwrap();
+        sleep_seconds(100).await;
+        host.sleep_disk("parent").await;
+        if is_purged {
+            host.delete_disk("parent").await;
+        }
+        let errors = run_passes(&cluster).await.errors;
+        assert!(errors.iter().any(|error| error.contains("lacks the snapshot of its fork")), "errors={errors:?}");
+        host.engine.shut_down().await.unwrap();
+        cluster.store.set_object(key, head);
+        image.assert_equal(&*cluster.start_host().await.wake_disk("fork").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored_disk() {
+    for is_purged_before_restore in [false, true] {
+        let cluster = Cluster::default();
+        let host = cluster.start_host().await;
+        let image = host.create_filled_disk("disk", 8).await;
+        host.engine.shut_down().await.unwrap();
+        let (copy, host) = (cluster.store.copy(), start_host(&cluster).await);
+        rename_disk(&host, "disk", "other").await;
+        for _ in 0..3 {
+            host.update_disk("other", &image, 0..8).await;
+        }
+        if is_purged_before_restore {
+            host.delete_disk("other").await;
+        }
+        host.collect_garbage().await;
+        host.engine.shut_down().await.unwrap();
+        restore_objects(&cluster, &copy);
+
+        let host = cluster.start_configured_host(|config| config.gc.audit_interval = Duration::from_secs(60)).await;
+        let image = host.update_disk("disk", &image, [9]).await;
+        sleep_seconds(600).await;
+        run_passes(&cluster).await;
+        if !is_purged_before_restore {
+            let problems = host.check_disks().await.problems;
+            assert!(problems.iter().any(|problem| problem.contains("same disk id")), "problems={problems:?}");
+            host.delete_disk("other").await;
+        }
+        // The packs that are left over become garbage once the disk has passed their epochs.
+        for _ in 0..3 {
+            host.update_disk("disk", &image, []).await;
+        }
+        assert_eq!(run_passes(&cluster).await.errors, [""; 0]);
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shortcut_that_is_left_over_does_not_skip_a_restored_disk() {
+    let (cluster, image) = create_successor().await;
+    let (copy, host) = (cluster.store.copy(), cluster.start_host().await);
+    replace_by_fork(&host, "fork", "second").await;
+    replace_by_fork(&host, "second", "third").await;
+    assert!(read_head(&cluster, "heads/second/00000000").shortcut.is_some());
+    host.update_disk("third", &image, 0..8).await;
+    host.engine.shut_down().await.unwrap();
+    restore_objects(&cluster, &copy);
+    run_passes(&cluster).await;
+    image.assert_equal(&*cluster.start_host().await.wake_disk("fork").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_the_shortcut_of_an_earlier_release() {
+    let ((cluster, image), key) = (create_successor().await, "heads/parent/00000000");
+    let host = cluster.start_host().await;
+    replace_by_fork(&host, "fork", "second").await;
+    replace_by_fork(&host, "second", "third").await;
+    let head = read_head(&cluster, key);
+    assert!(head.shortcut_successor.is_some());
+    cluster.store.set_object(key, Some(Head { shortcut_successor: None, ..head.clone() }.encode_finalized(key)));
+    host.collect_garbage().await;
+    assert_eq!(read_head(&cluster, key).shortcut_successor, head.shortcut_successor);
+    host.update_disk("third", &image, 0..8).await;
+    run_passes(&cluster).await;
+    assert_eq!(cluster.count_objects(&keys::format_packs_prefix(head.id)), 0);
+}
