@@ -60,6 +60,9 @@ pub struct LastHolder {
     /// The `id` that its wake returned.
     pub attachment: String,
     pub reason: ReleaseReason,
+    /// `accept-checkpoint --discard-flushes` has released the disk, which may therefore lack flushed writes.
+    #[serde(default)]
+    pub has_discarded_flushes: bool,
 }
 
 /// A guest's recent requests.

@@ -161,6 +161,8 @@ pub struct LastHolder {
     pub holder: Holder,
     pub attachment_id: AttachmentId,
     pub reason: ReleaseReason,
+    /// An operator has released the disk from a log that could not be recovered. Release 0.5.0 drops this.
+    pub has_discarded_flushes: bool,
 }
 
 /// Identifies the bytes of a disk. A head's `generation` never decreases, and every published write and every restore

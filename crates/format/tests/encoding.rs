@@ -105,6 +105,7 @@ fn heads_and_pins_round_trip_and_refuse_newer_versions() {
             holder,
             attachment_id: 18.into(),
             reason: wakedisk_format::ReleaseReason::Takeover,
+            has_discarded_flushes: false,
         }),
         parent_snapshot_name: "base".parse().ok(),
         inherited_content: Some(wakedisk_format::InheritedContent { generation: 9, id: content_id }),

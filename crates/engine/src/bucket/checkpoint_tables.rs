@@ -45,6 +45,13 @@ impl SlotStore {
         decode_object(&key, &bytes).map_err(|error| EngineError::from_format_error(&key, error))
     }
 
+    /// Returns the highest number of a table of `log_id`.
+    pub async fn find_newest_table(&self, class: Class, log_id: LogId) -> Option<u64> {
+        let prefix = keys::format_checkpoint_tables_prefix(log_id);
+        let tables = self.get_store().list_all(class.into(), &prefix, None).await;
+        tables.iter().filter_map(|table| u64::from_str_radix(table.key.strip_prefix(&prefix)?, 16).ok()).max()
+    }
+
     /// Like [`Self::read_table`], for a log whose host or recoverer may delete the table meanwhile.
     pub async fn read_current_table(
         &self,

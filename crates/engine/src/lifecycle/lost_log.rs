@@ -8,7 +8,7 @@ use super::release::ReleaseOptions;
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
-use crate::protocol::head::{clear_recovered_holder, end_attachment};
+use crate::protocol::head::{clear_recovered_holder, describe_discard, end_attachment};
 use crate::takeover::{DamagePolicy, Goal, TakeoverRequest};
 use crate::util::request_scope::{check_request_scope, run_until_request_end, wait_for_request_end};
 
@@ -69,7 +69,7 @@ impl DiskManager {
     }
 
     /// Tries to recover the disk, and returns no loss if that succeeds. Otherwise discards the flushes since its
-    /// checkpoint, except those that log servers still supply, if `is_loss_accepted`, which releases it.
+    /// checkpoint, except the unbroken chain that the rest of the log has, if `is_loss_accepted`, which releases it.
     pub async fn accept_checkpoint(
         &self,
         name: &DiskName,
@@ -170,6 +170,7 @@ impl DiskManager {
             let mut loss = FlushLoss { cause, known_flush_count: count_lost_flushes(&head), other_disks: Vec::new() };
             // Only the response reports the loss, and an abandonment can take longer than a request.
             check_request_scope(&*self.environment)?;
+            head.last_holder = describe_discard(&stored.head);
             clear_recovered_holder(&mut head);
             end_attachment(&mut head);
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {

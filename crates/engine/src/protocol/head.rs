@@ -39,7 +39,8 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
     };
     new.was_never_live = (old.was_never_live || old.state == DiskState::Creating) && new.state != DiskState::Live;
     new.has_never_had_snapshot &= old.has_never_had_snapshot && new.count_snapshots() == 0;
-    if let Some(reason) = find_release_reason(old, new) {
+    // A discard of flushes describes its own release.
+    if let Some(reason) = find_release_reason(old, new).filter(|_| new.last_holder != describe_discard(old)) {
         new.last_holder = describe_release(old, reason);
     }
     let content_id = new.get_content_id();
@@ -71,7 +72,17 @@ fn find_release_reason(old: &Head, new: &Head) -> Option<ReleaseReason> {
 
 /// Returns the `last_holder` that results if the holder of `head` releases it for `reason`.
 pub(crate) fn describe_release(head: &Head, reason: ReleaseReason) -> Option<LastHolder> {
-    Some(LastHolder { holder: head.holder.clone()?, attachment_id: head.attachment_id, reason })
+    Some(LastHolder {
+        holder: head.holder.clone()?,
+        attachment_id: head.attachment_id,
+        reason,
+        has_discarded_flushes: false,
+    })
+}
+
+/// Returns the `last_holder` that results if an operator releases `head` from a log that cannot be recovered.
+pub(crate) fn describe_discard(head: &Head) -> Option<LastHolder> {
+    describe_release(head, ReleaseReason::Takeover).map(|last| LastHolder { has_discarded_flushes: true, ..last })
 }
 
 /// Returns the attachment of the released `head` if a takeover interrupted it, and nothing has ended it since. Its guest

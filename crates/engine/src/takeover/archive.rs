@@ -13,6 +13,7 @@ use super::outline::DiskOutline;
 use super::progress::Takeover;
 use super::records::DiskRecords;
 use super::repack::{LoggedRecord, Repacker, SlotSpans};
+use super::salvage::skip_damage;
 use super::{Goal, Recoverer};
 use crate::bucket::SlotId;
 use crate::error::{EngineError, Result};
@@ -46,7 +47,13 @@ impl ReplayScope {
     }
 
     /// Adds the records of `archive_slots` to `index`.
-    pub async fn index_archive(&self, recoverer: &Recoverer, log_id: LogId, index: &Mutex<LogIndex>) -> Result<()> {
+    pub async fn index_archive(
+        &self,
+        recoverer: &Recoverer,
+        log_id: LogId,
+        index: &Mutex<LogIndex>,
+        is_salvage: bool,
+    ) -> Result<()> {
         let index_slot = |slot: SlotId| async move {
             let commit = recoverer.index_slot(&recoverer.slots, log_id, slot, index).await?;
             let (commit, _permit) = commit.ok_or_else(|| EngineError::from_missing_object(&slot.format_key(log_id)))?;
@@ -54,7 +61,8 @@ impl ReplayScope {
             Ok(())
         };
         let reads = Vec::from_iter(self.archive_slots.iter().map(|slot| index_slot(SlotId::in_archive(*slot))));
-        stream::iter(reads).buffer_unordered(usize::MAX).try_collect().await
+        let results = stream::iter(reads).buffer_unordered(usize::MAX);
+        results.map(|result| skip_damage(is_salvage, result).map(drop)).try_collect().await
     }
 }
 

@@ -22,7 +22,7 @@ use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
 use super::salvage::skip_damage;
-use super::seal::{LaneListings, SealedLane, check_ends};
+use super::seal::{LaneListings, check_ends};
 use super::selection::DiskSelection;
 use super::servers::{FencedGroups, Wait};
 use super::source::LogSources;
@@ -284,10 +284,10 @@ impl<'a> LogRecovery<'a> {
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
         let seal_copy_count = recoverer.choose_seal_copy_count(descriptor);
         let is_salvage = takeover.salvaged_disk.is_some();
-        let lanes = self.early_reads.listings.iter().map(async |listing| {
-            let lane = recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await;
-            skip_damage(is_salvage, lane).map(|lane| lane.unwrap_or(SealedLane { slot: 0, last_commit_at: None }))
-        });
+        let lanes =
+            self.early_reads.listings.iter().map(async |listing| {
+                recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await
+            });
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();
@@ -304,7 +304,7 @@ impl<'a> LogRecovery<'a> {
             table.entries.iter().for_each(|entry| index.announce_disk(&entry.disk_key));
         });
         let (mut early_heads, peers) = (HeadReads::new(), self.early_reads.peers.clone());
-        let archive = self.scope.index_archive(recoverer, log_id, &index);
+        let archive = self.scope.index_archive(recoverer, log_id, &index, is_salvage);
         let (lanes, quorum, servers, table, archive) = tokio::select! {
             biased;
             never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,

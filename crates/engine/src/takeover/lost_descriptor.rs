@@ -1,9 +1,10 @@
 //! Logs whose descriptor is missing or damaged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::sleep;
-use wakedisk_format::{LANES_PER_RANGE, LogDescriptor, LogId, LogState};
+use wakedisk_format::{LANES_PER_RANGE, LogDescriptor, LogId, LogState, ServerGroup, ServerMember};
 use wakedisk_store::Class;
 
 use super::{Goal, Recoverer, TakeoverRequest};
@@ -43,5 +44,22 @@ impl Recoverer {
             self.start_takeover(TakeoverRequest::new(log_id, Goal::Abandon)).wait_for_result().await?;
         }
         Ok(())
+    }
+
+    /// Returns the replacement `descriptor` with the log's newest checkpoint table, and with its streams on this host's log
+    /// servers. Those prove nothing, so the result is only for a salvage, and must not be stored.
+    pub(super) async fn find_lost_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> LogDescriptor {
+        let (streams, _) = self.list_log_streams(log_id, descriptor).await;
+        let numbers = BTreeSet::from_iter(streams.iter().map(|listed| listed.summary.stream.group_number));
+        let create_member =
+            |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
+        let members = Vec::from_iter(self.config.log_servers.iter().map(create_member));
+        let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
+        LogDescriptor {
+            checkpoint_table: self.slots.find_newest_table(Class::Recovery, log_id).await,
+            server_groups: numbers.into_iter().map(create_group).collect(),
+            bucket_id: Some(self.config.bucket_id),
+            ..descriptor.clone()
+        }
     }
 }

@@ -99,7 +99,7 @@ pub(crate) struct Takeover {
     /// A boot time that is later than the sending of the log's last successful heartbeat. This host's concurrent
     /// takeovers of the log share it.
     pub(super) lease_start: Arc<Mutex<Option<Duration>>>,
-    /// If it is given, only this disk is replayed, no proof is awaited from log servers, and no head is swapped.
+    /// If it is given, only this disk is replayed, no proof is awaited that the log is complete, and no head is swapped.
     pub(super) salvaged_disk: Option<DiskKey>,
     phase: Mutex<Phase>,
     /// Of any attempt.

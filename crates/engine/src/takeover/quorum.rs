@@ -125,6 +125,8 @@ impl<'a> ZonalRecovery<'a> {
         let list_pending_stores =
             || BTreeSet::from_iter((0..self.addresses.len()).filter(|index| answered_at.lock()[*index].is_some()));
         let previously_silent = self.silent_stores.lock().remove(&group_index).unwrap_or_default();
+        // A salvage uses whichever stores answer.
+        let is_salvage = self.takeover.salvaged_disk.is_some();
         let needs_all_stores = &CancellationToken::new();
         let read_store = |store_index: usize| async move {
             // Such a store counts as silent, unless the others turn out to be too few.
@@ -174,6 +176,9 @@ impl<'a> ZonalRecovery<'a> {
                     answered_at.lock().iter_mut().flatten().for_each(|time| *time = Instant::now());
                     continue;
                 }
+                if is_salvage {
+                    break;
+                }
                 let silent_stores =
                     silent_members.into_iter().map(|member| format!("{} does not answer", self.addresses[member]));
                 let causes =
@@ -211,7 +216,7 @@ impl<'a> ZonalRecovery<'a> {
         }
         let failures = BTreeSet::from_iter(read_failures.into_iter().chain(gaps.iter().flatten().cloned()));
         let failures = Vec::from_iter(failures).join("; ");
-        if complete_count < required_count {
+        if complete_count < required_count && !is_salvage {
             let cause = format!("log {log_id} needs {required_count} of its log stores; {failures}");
             if views.iter().filter(|view| view.member.is_ok()).count() == count_members(views.iter()) {
                 return Ok(Err(Some(cause)));

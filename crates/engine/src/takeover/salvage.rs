@@ -1,10 +1,10 @@
-//! Replays one disk's records from whichever log servers answer, for an operator who has given up on the others.
+//! Replays one disk's records from whichever parts of its log are readable, for an operator who has given up on the others.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use wakedisk_format::{Head, LogDescriptor, LogId};
+use wakedisk_format::{Head, LogDescriptor, LogId, LogState};
 
 use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
@@ -12,6 +12,7 @@ use super::progress::Takeover;
 use super::{Goal, Recoverer};
 use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
+use crate::protocol::descriptor::is_replacement_descriptor;
 
 /// Returns `None` for a damaged part of a log if `is_salvage`. Any chain of the other parts is a prefix of the disk's history.
 pub(super) fn skip_damage<T>(is_salvage: bool, result: Result<T>) -> Result<Option<T>> {
@@ -22,7 +23,7 @@ pub(super) fn skip_damage<T>(is_salvage: bool, result: Result<T>) -> Result<Opti
 }
 
 impl Recoverer {
-    /// Returns the head of `stored`, released at the end of the unbroken chain that the servers still have, without publishing it. It
+    /// Returns the head of `stored`, released at the end of the unbroken chain that the log still has, without publishing it. It
     /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the log has no record of the disk. Fails
     /// if it lacks a key, or cannot tell whether a record is readable.
     pub async fn salvage_disk(
@@ -31,14 +32,23 @@ impl Recoverer {
         descriptor: &LogDescriptor,
         stored: &StoredHead,
     ) -> Result<Option<Head>> {
-        if descriptor.server_groups.is_empty() {
+        // Without a descriptor, nothing shows that the log's host has been fenced.
+        if descriptor.floors.is_empty() {
             return Ok(None);
         }
+        let (scope, descriptor) = &match &descriptor.state {
+            LogState::Recovered(outcome) if outcome.archive.disks.contains(&stored.key) => {
+                ReplayScope::select_archive(descriptor, outcome)
+            }
+            _ if is_replacement_descriptor(descriptor) => {
+                (ReplayScope::default(), self.find_lost_parts(log_id, descriptor).await)
+            }
+            _ => (ReplayScope::select_original(descriptor), descriptor.clone()),
+        };
         let mut takeover = Takeover::new(log_id, Goal::Repair, Arc::default());
         takeover.salvaged_disk = Some(stored.key.clone());
-        let (scope, early_reads) =
-            (ReplayScope::select_original(descriptor), EarlyReads::new(self, log_id, descriptor));
-        let replay = release_disks(self, &takeover, descriptor, &scope, early_reads, Duration::ZERO);
+        let early_reads = EarlyReads::new(self, log_id, descriptor);
+        let replay = release_disks(self, &takeover, descriptor, scope, early_reads, Duration::ZERO);
         let result = tokio::select! {
             biased;
             result = replay.boxed() => result,

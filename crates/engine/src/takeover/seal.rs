@@ -15,6 +15,7 @@ use wakedisk_store::{Class, Direction, Environment};
 use super::Recoverer;
 use super::index::LogIndex;
 use super::progress::Takeover;
+use super::salvage::skip_damage;
 use crate::bucket::{HeaderPermit, IndexedCommit, SlotId, SlotStore};
 use crate::error::{EngineError, Result};
 
@@ -136,8 +137,12 @@ impl Recoverer {
             if id.slot >= listed_end {
                 *last_commit_at.lock() = self.environment.get_boot_time();
             }
-            let Some((commit, _permit)) = self.index_slot(&self.slots, log_id, id, index).await? else {
-                return Ok(Some(true));
+            let result = self.index_slot(&self.slots, log_id, id, index).await;
+            let (commit, _permit) = match skip_damage(takeover.salvaged_disk.is_some(), result)? {
+                Some(Some(indexed)) => indexed,
+                Some(None) => return Ok(Some(true)),
+                // It counts as a commit, so that no seal replaces an object that may be restored.
+                None => return Ok(Some(false)),
             };
             takeover.work.record_step();
             index.lock().insert_copies(commit.copies);

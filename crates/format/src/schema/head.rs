@@ -140,6 +140,7 @@ define_message!(LastHolder => LastHolderMessage {
     #[prost(message, optional, tag = "1")] holder: Option<HolderMessage>,
     #[prost(bytes = "vec", tag = "2")] attachment_id: Vec<u8>,
     #[prost(uint32, tag = "3")] reason: u32,
+    #[prost(bool, tag = "4")] has_discarded_flushes: bool,
 });
 
 impl Wire<u32> for ReleaseReason {

@@ -95,7 +95,10 @@ impl Action for StatusArgs {
         fields.push(("state", disk.state.to_string()));
         fields.extend(disk.host.clone().map(|host| ("host", host)));
         let last_holder = disk.last_holder.as_ref();
-        fields.extend(last_holder.map(|last| ("last holder", format!("{}, released by {}", last.host, last.reason))));
+        fields.extend(last_holder.map(|last| {
+            let note = if last.has_discarded_flushes { ", which discarded flushes" } else { "" };
+            ("last holder", format!("{}, released by {}{note}", last.host, last.reason))
+        }));
         fields.extend([("epoch", disk.epoch.to_string()), ("generation", disk.generation.to_string())]);
         if let Some(export) = &status.export {
             fields.extend([

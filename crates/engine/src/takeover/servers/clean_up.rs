@@ -26,9 +26,9 @@ const CONCURRENT_LOG_COUNT: usize = 16;
 /// that the cluster's rate of reads is linear in its hosts.
 const LOGS_PER_PASS_INTERVAL: usize = 8;
 
-struct ListedStream {
+pub(in crate::takeover) struct ListedStream {
     client: Arc<dyn LogServerClient>,
-    summary: StreamSummary,
+    pub summary: StreamSummary,
 }
 
 /// Frees the streams whose server missed their deletion, or whose host stopped before it.
@@ -92,8 +92,13 @@ impl Recoverer {
     }
 
     /// Returns the streams of `log_id` at its members' addresses and on this host's servers, and whether the former answered.
-    async fn list_log_streams(&self, log_id: LogId, descriptor: &LogDescriptor) -> (Vec<ListedStream>, bool) {
-        let Some(bucket_id) = descriptor.bucket_id else { return (Vec::new(), true) };
+    pub(in crate::takeover) async fn list_log_streams(
+        &self,
+        log_id: LogId,
+        descriptor: &LogDescriptor,
+    ) -> (Vec<ListedStream>, bool) {
+        // A descriptor that has replaced a lost one has none.
+        let bucket_id = descriptor.bucket_id.unwrap_or(self.config.bucket_id);
         let members = descriptor.server_groups.iter().flat_map(|group| &group.members);
         let member_urls = BTreeSet::from_iter(members.map(|member| &member.url));
         let urls = BTreeSet::from_iter(member_urls.iter().copied().chain(&self.config.log_servers));

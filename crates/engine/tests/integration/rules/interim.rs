@@ -286,6 +286,17 @@ async fn accepted_checkpoint_of_a_lost_log_is_the_interim_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn accepted_checkpoint_behind_a_lost_descriptor_is_the_interim_one() {
+    let mut scenario = start_scenario(|_| {}).await;
+    create_interim(&mut scenario, 0).await;
+    sleep_seconds(5).await;
+    scenario.holder.process.crash();
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    scenario.peer.discard_flushes("disk").await;
+    scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrupted_responses_discard_no_interim_checkpoint() {
     let mut scenario = start_scenario(|config| config.log_stores = Zones::list_addresses()).await;
     create_interim(&mut scenario, 0).await;

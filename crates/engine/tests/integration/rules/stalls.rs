@@ -56,9 +56,9 @@ async fn stalled_takeover_shows_its_cause_and_blocks_no_other_host() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn accepts_the_checkpoint_of_a_disk_whose_zones_are_lost() {
+async fn accepts_what_the_last_zone_has_of_a_disk() {
     for is_reachable in [false, true] {
-        let (scenario, checkpoint) = crash_zonal_holder().await;
+        let (scenario, _) = crash_zonal_holder().await;
         let host = &scenario.peer;
         assert!(matches!(accept_checkpoint(host, "disk", true).await, Err(EngineError::HeldElsewhere { .. })));
         [0, 1].into_iter().for_each(|zone| scenario.cluster.zones.erase_zone(zone));
@@ -68,10 +68,10 @@ async fn accepts_the_checkpoint_of_a_disk_whose_zones_are_lost() {
 
         for is_loss_accepted in [false, false, true] {
             let loss = accept_checkpoint(host, "disk", is_loss_accepted).await.unwrap().unwrap();
-            assert!(loss.known_flush_count == 3 && loss.cause.contains("s3://zone-1"), "{loss:?}");
+            assert!(loss.known_flush_count == 0 && loss.cause.contains("s3://zone-1"), "{loss:?}");
         }
         assert_eq!(accept_checkpoint(host, "disk", true).await, Ok(None));
-        checkpoint.assert_equal(&*host.wake_disk("disk").await).await;
+        scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
 
         // It has no record in the remaining zone, but may have had one in the others.
         assert_eq!(get_takeover_state(host, "other").await, Some(TakeoverState::Damaged));

@@ -55,7 +55,8 @@ fn describe_last_holder(last: engine::LastHolder) -> LastHolder {
         engine::ReleaseReason::Suspension => ReleaseReason::Suspension,
         engine::ReleaseReason::Takeover => ReleaseReason::Takeover,
     };
-    LastHolder { host: last.holder.host_name, attachment: last.attachment_id.to_string(), reason }
+    let (host, attachment) = (last.holder.host_name, last.attachment_id.to_string());
+    LastHolder { host, attachment, reason, has_discarded_flushes: last.has_discarded_flushes }
 }
 
 fn describe_parent(ParentInfo { name, id, snapshot_name }: ParentInfo) -> Parent {

@@ -24,7 +24,6 @@ async fn disks_behind_a_lost_descriptor_are_freed_only_on_request() {
         let (mut scenario, name) = (Scenario::start().await, parse_name("disk"));
         scenario.write_and_flush([0]).await;
         assert!(scenario.start_checkpoint().await);
-        let checkpoint = scenario.image.clone();
         scenario.write_and_flush([0]).await;
         scenario.holder.process.crash();
         sleep_seconds(1).await;
@@ -34,7 +33,7 @@ async fn disks_behind_a_lost_descriptor_are_freed_only_on_request() {
         assert_eq!(host.engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 1);
         assert_eq!(store.get_object(&scenario.descriptor_key), replacement);
         assert!(matches!(host.engine.wake_disk(&name, WakeMode::Force).await, Err(EngineError::Damaged(_))));
-        assert_eq!(host.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 1);
-        checkpoint.assert_equal(&*host.wake_disk("disk").await).await;
+        assert_eq!(host.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
+        scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
     }
 }

@@ -75,3 +75,44 @@ async fn discards_nothing_while_a_server_does_not_return_the_records_that_it_lis
     scenario.peer.server_connections.0[2].clear_interceptor();
     assert_salvaged(&scenario.peer, &images, FLUSH_COUNT).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn finds_the_streams_of_a_log_without_a_descriptor_and_frees_them_later() {
+    let mut scenario = start_scenario().await;
+    let (urls, name) = (scenario.cluster.log_servers.as_ref().unwrap().list_urls(), parse_name("disk"));
+    let configure = |config: &mut wakedisk_engine::EngineConfig| {
+        (config.log_servers, config.gc.is_enabled) = (urls, true);
+        config.gc.log_retention = std::time::Duration::from_secs(60);
+    };
+    let host = start_passive_host(&scenario.cluster, configure).await;
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    let (disk, _) = host.engine.accept_checkpoint(&name, true).await.unwrap();
+    assert!(disk.details.last_holder.unwrap().has_discarded_flushes);
+    scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
+    assert!(!host.engine.sleep_disk(&name).await.unwrap().details.last_holder.unwrap().has_discarded_flushes);
+    host.discard_flushes("other").await;
+    sleep_seconds(200).await;
+    assert_eq!(scenario.get_server(0).list_streams(0).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_flushes_before_a_damaged_commit_object_without_log_servers() {
+    let mut scenario = Scenario::start().await;
+    let list_keys = |scenario: &Scenario| scenario.cluster.store.list_keys("logs/");
+    for block in 0..3 {
+        scenario.write_and_flush([block]).await;
+    }
+    sleep_seconds(1).await;
+    let (expected, intact_keys) = (scenario.image.clone(), list_keys(&scenario));
+    scenario.write_and_flush([0]).await;
+    sleep_seconds(1).await;
+    scenario.holder.process.crash();
+    for key in list_keys(&scenario).iter().filter(|key| !intact_keys.contains(key)) {
+        scenario.cluster.store.set_object(key, Some(vec![7; 4096].into()));
+    }
+    assert!(scenario.peer.engine.wake_disk(&parse_name("other"), wakedisk_engine::WakeMode::Force).await.is_err());
+    scenario.peer.discard_flushes("disk").await;
+    expected.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
