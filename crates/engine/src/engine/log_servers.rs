@@ -11,7 +11,7 @@ use wakedisk_log_protocol::LogServerError;
 
 use super::Engine;
 use crate::bucket::{DescriptorStore, FormatGate, LogServers};
-use crate::config::EngineConfig;
+use crate::config::{EngineConfig, StartKind};
 use crate::error::{EngineError, Result};
 use crate::log::{LogServerInfo, ServerPool};
 use crate::metrics::Metric;
@@ -20,7 +20,7 @@ use crate::util::supervisor::Supervisor;
 /// The host works without its log servers, so its start waits no longer than this for their first answers.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Starts to monitor `config.log_servers`. Fails if the settings are wrong, but not if servers are down.
+/// Starts to monitor `config.log_servers`. Fails if the settings are wrong, but not if servers are down or guests wait.
 pub(super) async fn start_server_pool(
     config: &EngineConfig,
     log_servers: &LogServers,
@@ -41,7 +41,12 @@ pub(super) async fn start_server_pool(
     }
     let create_marker = OptionFuture::from((!has_server_marker).then(|| descriptors.create_log_server_marker()));
     _ = futures::join!(timeout(STATUS_TIMEOUT, pool.wait_for_statuses()), create_marker);
-    check_zones(&pool).inspect_err(|_| supervisor.stop_tasks())?;
+    match check_zones(&pool) {
+        Err(error) if config.start_kind == StartKind::Restart => {
+            tracing::warn!(%error, "starting anyway, because guests wait")
+        }
+        result => result.inspect_err(|_| supervisor.stop_tasks())?,
+    }
     for LogServerInfo { url, error, .. } in pool.servers.iter().map(|server| server.get_info()) {
         error.inspect(|error| tracing::warn!(log_server = url, error, "a log server is not used until it works"));
     }

@@ -1,5 +1,9 @@
 //! Disks that wait for their holder's log: the state of its takeover, and accepting the last checkpoint if it is lost.
 
+use std::convert::Infallible;
+
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, maybe_done, pending};
 use wakedisk_format::{Claim, DiskName, Head, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
@@ -138,15 +142,25 @@ impl DiskManager {
                     () = wait_for_request_end() => Err(EngineError::Expired),
                 }
             };
-            let (newest_generation, is_recovered) =
-                futures::join!(self.recoverer.find_newest_generation(log_id, &descriptor, &head), retry);
+            // For the report. A salvage that stalls leaves the checkpoint, as the worst result of a discard.
+            let salvage = (!is_loss_accepted).then(|| self.recoverer.salvage_disk(log_id, &descriptor, &stored));
+            let mut salvage = Box::pin(maybe_done(OptionFuture::from(salvage)));
+            let (newest_generation, is_recovered) = tokio::select! {
+                biased;
+                results = join(self.recoverer.find_newest_generation(log_id, &descriptor, &head), retry) => results,
+                never = salvage.as_mut().then(|()| pending::<Infallible>()) => match never {},
+            };
             if is_recovered? || is_retried && self.heads.read_live_head(requester, name).await?.etag != stored.etag {
                 continue;
             }
             let count_lost_flushes = |head: &Head| newest_generation.saturating_sub(head.generation);
             if !is_loss_accepted {
                 let mut checkpoint = stored.clone();
-                checkpoint.head = self.recoverer.salvage_disk(log_id, &descriptor, &stored).await?.unwrap_or(head);
+                salvage.as_mut().await;
+                checkpoint.head = match salvage.as_mut().take_output().flatten() {
+                    Some(Err(EngineError::LogUnavailable(_))) | None => head,
+                    Some(result) => result?.unwrap_or(head),
+                };
                 let loss = FlushLoss {
                     cause,
                     known_flush_count: count_lost_flushes(&checkpoint.head),

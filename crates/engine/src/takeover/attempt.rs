@@ -242,8 +242,9 @@ impl<'a> LogRecovery<'a> {
         // A store is read again only for records that have no other copy.
         let repeated_store = stalled_stores.intersection(&failed_stores).next();
         // A request waits for a retry, which therefore ends once every store has stalled.
+        let is_awaited = takeover.goal == Goal::Retry || takeover.salvaged_disk.is_some();
         let is_retry_exhausted =
-            takeover.goal == Goal::Retry && stalled_stores.union(&failed_stores).count() == descriptor.log_stores.len();
+            is_awaited && stalled_stores.union(&failed_stores).count() == descriptor.log_stores.len();
         retries.stall = repeated_store.or(stalled_stores.first().filter(|_| is_retry_exhausted)).map(|store_index| {
             retries.read_timeout = (retries.read_timeout * 2).min(MAX_READ_TIMEOUT);
             let address = &descriptor.log_stores[*store_index];

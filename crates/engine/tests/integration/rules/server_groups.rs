@@ -262,3 +262,15 @@ async fn member_that_opens_streams_slowly_stays() {
     assert_no_flush_delayed(&mut scenario, 15).await;
     assert_eq!(list_groups(&scenario), [[0, 2]]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_with_waiting_guests_accepts_too_few_zones() {
+    let servers = LogServers::new(4);
+    let cluster = Cluster { log_servers: Some(servers.clone()), ..Cluster::default() };
+    let urls = [0, 1, 3].map(|index| servers.0[index].get_url().to_owned()).to_vec();
+    let start_kind = wakedisk_engine::StartKind::Restart;
+    let host =
+        start_passive_host(&cluster, |config| (config.log_servers, config.start_kind) = (urls, start_kind)).await;
+    sleep_seconds(5).await;
+    assert_eq!(host.get_metric("log_server_members"), 2.0);
+}
