@@ -33,6 +33,7 @@ pub struct MountService {
 struct Entry {
     file: HeldFile,
     has_lease: bool,
+    timeout_seconds: u64,
     /// Ends the task that would remove the file.
     _watcher: DropGuard,
 }
@@ -61,10 +62,25 @@ impl MountService {
         }
     }
 
-    /// Removes the files whose connections end with this process. Those that have a server are not affected.
-    pub fn remove_unserved_files(&self) {
-        for (path, _) in self.files.lock().extract_if(|_, entry| !entry.has_lease) {
-            log_removal(&path, kernel::remove_file(&path));
+    /// Ends the service, which must have closed its listener at `socket_path`. If a supervisor still listens there, the files wait
+    /// in that socket's queue for the next service. Otherwise removes those that have no server.
+    pub async fn release_files(&self, socket_path: Option<&Path>) {
+        let files = self
+            .files
+            .lock()
+            .iter()
+            .map(|(path, entry)| (path.clone(), entry.file.clone(), entry.timeout_seconds))
+            .collect::<Vec<_>>();
+        for (path, file, timeout_seconds) in files {
+            let is_continuable = can_continue(&file);
+            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            let pass_file = async {
+                let mut stream = UnixStream::connect(socket_path.filter(|_| is_continuable)?).await.ok()?;
+                send_message(&mut stream, &Request::Hold { name, file, timeout_seconds }).await.ok()
+            };
+            if pass_file.await.is_none() && self.files.lock().get(&path).is_some_and(|entry| !entry.has_lease) {
+                log_removal(&path, kernel::remove_file(&path));
+            }
         }
     }
 
@@ -76,11 +92,12 @@ impl MountService {
             Request::CheckMount { name } => return send_reply(&mut stream, self.check_mount(&name)).await,
             Request::Remove { name } => return send_reply(&mut stream, self.remove_file(&name)).await,
             Request::Open { name, timeout_seconds } => {
-                send_reply(&mut stream, self.open_file(&name, watcher.clone().drop_guard())).await;
+                send_reply(&mut stream, self.open_file(&name, timeout_seconds, watcher.clone().drop_guard())).await;
                 (name, timeout_seconds)
             }
             Request::Hold { name, file, timeout_seconds } => {
-                send_reply(&mut stream, self.hold_file(&name, file, watcher.clone().drop_guard())).await;
+                send_reply(&mut stream, self.hold_file(&name, file, timeout_seconds, watcher.clone().drop_guard()))
+                    .await;
                 (name, timeout_seconds)
             }
         };
@@ -132,7 +149,7 @@ impl MountService {
         Ok(())
     }
 
-    fn open_file(&self, name: &str, watcher: DropGuard) -> anyhow::Result<OpenedFile> {
+    fn open_file(&self, name: &str, timeout_seconds: u64, watcher: DropGuard) -> anyhow::Result<OpenedFile> {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
         let file = match files.remove(&path).map(|entry| entry.file).filter(can_continue) {
             Some(file) => file,
@@ -142,15 +159,15 @@ impl MountService {
                 HeldFile { connection: connection.with_context(|| format!("cannot mount {}", path.display()))?, state }
             }
         };
-        files.insert(path.clone(), Entry { file: file.clone(), has_lease: true, _watcher: watcher });
+        files.insert(path.clone(), Entry { file: file.clone(), has_lease: true, timeout_seconds, _watcher: watcher });
         Ok(OpenedFile { path, file })
     }
 
-    fn hold_file(&self, name: &str, file: HeldFile, watcher: DropGuard) -> anyhow::Result<bool> {
+    fn hold_file(&self, name: &str, file: HeldFile, timeout_seconds: u64, watcher: DropGuard) -> anyhow::Result<bool> {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
         let exists = kernel::get_file_type(&path).is_some();
         if exists {
-            files.insert(path, Entry { file, has_lease: true, _watcher: watcher });
+            files.insert(path, Entry { file, has_lease: true, timeout_seconds, _watcher: watcher });
         }
         Ok(exists)
     }

@@ -26,14 +26,17 @@ pub struct MountServiceArgs {
 pub async fn run_mount_service(args: MountServiceArgs) -> anyhow::Result<()> {
     let mut signals = TerminationSignals::register_for_daemon()?;
     let listener = std::os::unix::net::UnixListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    listener.local_addr().context("standard input must be a listening Unix socket")?;
+    let address = listener.local_addr().context("standard input must be a listening Unix socket")?;
     listener.set_nonblocking(true)?;
     let (listener, service) =
         (UnixListener::from_std(listener)?, MountService::new(std::path::absolute(args.directory)?));
     tokio::select! {
-        () = service.serve_clients(&listener) => {}
-        _ = signals.receive() => service.remove_unserved_files(),
+        () = service.serve_clients(&listener) => return Ok(()),
+        _ = signals.receive() => {}
     }
+    drop(listener);
+    rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
+    service.release_files(address.as_pathname()).await;
     Ok(())
 }
 

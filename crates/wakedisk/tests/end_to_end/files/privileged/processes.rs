@@ -280,6 +280,38 @@ async fn guest_outlives_its_mount_service_and_no_mount_outlives_both() {
 }
 
 #[tokio::test]
+async fn file_continues_if_a_supervisor_restarts_its_mount_service_while_the_daemon_is_down() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let socket_path = directory.join("mount.sock");
+    let listener = std::os::unix::net::UnixListener::bind(&socket_path).unwrap();
+    let start_service = || {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(["mount-service", "--directory"]).arg(directory.join("files")).kill_on_drop(true);
+        command.stdin(std::os::fd::OwnedFd::from(listener.try_clone().unwrap())).spawn().unwrap()
+    };
+    let host = fixture.cluster.add_host(&[&format!("--mount-socket={}", socket_path.display())]).await.unwrap();
+    let mut service = start_service();
+    // A client keeps the service from ending before the wake.
+    let _client = std::os::unix::net::UnixStream::connect(&socket_path).unwrap();
+    let awake_file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await;
+    let file = awake_file.write_unflushed();
+    for is_killed in [false, true] {
+        match is_killed {
+            true => host.kill(),
+            false => assert!(host.terminate().await.unwrap().success()),
+        }
+        kill_process(Pid::from_raw(service.id().unwrap().cast_signed()).unwrap(), Signal::TERM).unwrap();
+        assert!(service.wait().await.unwrap().success());
+        service = start_service();
+        host.restart().await.unwrap();
+        assert_eq!(read_data(&file, 0), DATA, "is_killed={is_killed}");
+    }
+    drop(file);
+    host.client().sleep_disk("disk").await.unwrap();
+}
+
+#[tokio::test]
 async fn wake_names_a_missing_privilege_or_device() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);
