@@ -99,4 +99,4 @@ The two copies of a block, to the heap and to the journal, are 21% of that threa
 
 ## Limits
 
-- An earlier content of a journal that is written back in place, within one process and without a flush in between, is not detected.
+- An earlier content of a journal that is written back in place, within one process and without a flush in between, was not detected until [K640](bugs/k640-journal-written-back.md).

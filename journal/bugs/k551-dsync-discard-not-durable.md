@@ -9,4 +9,4 @@ so its discards are flushed too.
 
 **Cost.** One flush for each discard through such descriptors. For those of 0.5.0, that lasts until their program opens the file again.
 
-**Test.** `discard_flushes_the_device_only_through_a_synchronous_descriptor`.
+**Test.** `discard_flushes_the_device_only_through_a_synchronous_descriptor`. It fails without the flush.

@@ -9,4 +9,4 @@ unless it has `--discard-unflushed`. A journal of another store stays.
 
 **Cost.** One GET for each pending journal, and a second search by host name if there is any.
 
-**Test.** `drain_keeps_a_pending_journal_whose_head_has_another_host_name_or_is_damaged`.
+**Test.** `drain_keeps_a_pending_journal_whose_head_has_another_host_name_or_is_damaged`. It fails without the fix.

@@ -18,4 +18,4 @@ The check of a head's transitions called the predicate of the resize that it che
 
 **Cost.** None.
 
-**Tests.** `resize_during_a_takeover_is_announced_on_every_path_of_the_reattachment` and `late_announcement_of_the_size_changes_no_mapped_byte`.
+**Tests.** `resize_during_a_takeover_is_announced_on_every_path_of_the_reattachment` and `late_announcement_of_the_size_changes_no_mapped_byte`. Each fails without its fix.

@@ -11,4 +11,4 @@ cannot be written atomically with the count that 0.5.0 reads.
 
 **Cost.** The state has 288 bytes instead of 32.
 
-**Test.** `counts_a_resent_open_or_release_once_in_any_order`.
+**Test.** `counts_a_resent_open_or_release_once_in_any_order`. It fails with only the last id.

@@ -13,4 +13,4 @@ altogether, but a message of 1 MiB needs a pipe of 2 MiB, which an unprivileged 
 
 **Cost.** One copy of each reply, and at most 257 stores per millisecond and thread.
 
-**Tests.** `large_reads_of_holes_continue_through_kills` and `request_buffer_takes_no_page_fault_after_a_fork_or_the_reclaim_of_its_pages`.
+**Tests.** `large_reads_of_holes_continue_through_kills` and `request_buffer_takes_no_page_fault_after_a_fork_or_the_reclaim_of_its_pages`. The first fails on 0.5.0, and the second without the exclusion from forks.

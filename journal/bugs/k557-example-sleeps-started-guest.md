@@ -11,4 +11,4 @@ A `sleep` that fails while a socket has a client would not do: it could still la
 
 **Cost.** One swap of the head for each idle sleep, and one status request for each start.
 
-**Test.** `example_never_leaves_a_started_guest_on_an_attachment_that_ends`.
+**Test.** `example_never_leaves_a_started_guest_on_an_attachment_that_ends`. It fails with the previous example.

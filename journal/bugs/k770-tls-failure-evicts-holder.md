@@ -8,4 +8,4 @@
 
 **Cost.** If another TLS server has a dead host's address, a forced wake waits for three missed heartbeats.
 
-**Test.** `forced_wake_keeps_a_running_holder_whose_certificate_is_refused`.
+**Test.** `forced_wake_keeps_a_running_holder_whose_certificate_is_refused`. It fails on 0.5.0.

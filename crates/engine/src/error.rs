@@ -70,10 +70,15 @@ pub enum EngineError {
 }
 
 impl EngineError {
-    /// Returns whether a resumption that fails like this can never succeed.
+    /// Returns whether a resumption that fails like this can never succeed. A damaged object may be restored.
     pub fn is_final_refusal(&self) -> bool {
-        matches!(self, Self::NotFound(_) | Self::Conflict(_) | Self::Fenced(_) | Self::Damaged(_))
-            && !self.is_store_inconsistent()
+        matches!(self, Self::NotFound(_) | Self::Conflict(_) | Self::Fenced(_))
+    }
+
+    /// Returns whether a holder must wait this error out, since closing the disk would discard its unflushed writes.
+    pub(crate) fn is_temporary(&self) -> bool {
+        matches!(self, Self::KeyUnavailable(_) | Self::LogUnavailable(_) | Self::Store(_))
+            || self.is_store_inconsistent()
     }
 
     /// Returns whether a takeover that fails like this justifies abandoning its log on request.

@@ -38,6 +38,13 @@ pub struct Session {
     pub(crate) lease: SharedFd,
 }
 
+impl Session {
+    /// Returns a descriptor that makes the mount service keep the file, and does not keep its requests from failing.
+    pub fn into_lease(self) -> SharedFd {
+        self.lease
+    }
+}
+
 /// Serves one device as one file. Dropping it starts to close it.
 pub struct Server {
     path: PathBuf,

@@ -7,7 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{JournalError, Storage};
 
 pub const HEADER_SIZE: usize = 4096;
-pub const MAX_METADATA_SIZE: usize = DESCRIPTION_CELL.capacity - IDENTITY_SIZE;
+/// The last word of the header, in which a [`crate::MappedFile`] counts its commits. Release 0.5.0 leaves it unchanged.
+pub(crate) const COMMIT_COUNT_OFFSET: usize = HEADER_SIZE - 8;
+/// Keeps the second slot of the description below [`COMMIT_COUNT_OFFSET`].
+pub const MAX_METADATA_SIZE: usize = DESCRIPTION_CELL.capacity - IDENTITY_SIZE - 8;
 
 /// The last byte is the version of the layout.
 const SIGNATURE: u64 = u64::from_le_bytes(*b"wakejnl1");
@@ -145,6 +148,8 @@ pub(crate) fn load_header(
         Err(JournalError::OtherBoot)
     } else if !description.starts_with(&identity) {
         Err(JournalError::Copied)
+    } else if storage.is_rolled_back() {
+        Err(JournalError::RolledBack)
     } else if state.is_abandoned {
         Err(JournalError::Abandoned)
     } else {

@@ -3,6 +3,7 @@
 //! It never acknowledges a flush. `docs/internals/write-journal.md` has the layout and the rules of resumption.
 
 mod allocator;
+mod commit_counter;
 mod entry;
 mod header;
 mod journal;
@@ -13,6 +14,7 @@ mod segments;
 mod storage;
 
 pub use allocator::{Budget, SEGMENT_SIZE};
+pub use commit_counter::COUNTER_EXTENSION;
 pub use entry::{Change, Spill};
 pub use header::{HEADER_SIZE, MAX_METADATA_SIZE};
 pub use journal::{Origin, WriteJournal};
@@ -30,6 +32,8 @@ pub enum JournalError {
     OtherBoot,
     #[error("its write journal is a copy, or belongs to another attachment")]
     Copied,
+    #[error("its write journal was overwritten with an earlier content")]
+    RolledBack,
     #[error("the previous process had lost the disk or the state of its guest")]
     Abandoned,
 }

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering, compiler_fence};
 use az::{SaturatingAs, StrictAs};
 use parking_lot::Mutex;
 
+use crate::commit_counter::{COUNTER_EXTENSION, CommitCounter};
+use crate::header::COMMIT_COUNT_OFFSET;
 use crate::{HEADER_SIZE, Storage, StorageId};
 
 /// A new file is sparse, and doubles from this size.
@@ -30,6 +32,8 @@ struct Mapping {
     growth_lock: Mutex<()>,
     path: PathBuf,
     id: StorageId,
+    /// `None` if the filesystem has no space for it.
+    counter: Option<CommitCounter>,
 }
 
 // SAFETY: this value owns the mapping at `address`, which no thread has a reference into.
@@ -57,6 +61,7 @@ impl MappedFile {
     pub fn create(path: &Path, capacity: usize, boot_id: u128) -> io::Result<Self> {
         // Any failure but the absence of the file recurs in `open`.
         let _ = fs::remove_file(path);
+        let _ = fs::remove_file(path.with_extension(COUNTER_EXTENSION));
         let mut file = File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
         let result = file.write_all(&[0; HEADER_SIZE]).and_then(|()| Self::map_file(&file, path, capacity, boot_id));
         result.inspect_err(|_| drop(fs::remove_file(path)))
@@ -70,6 +75,8 @@ impl MappedFile {
     fn map_file(file: &File, path: &Path, capacity: usize, boot_id: u128) -> io::Result<Self> {
         file.try_lock()?;
         let metadata = file.metadata()?;
+        // A read of a missing header through the mapping would raise `SIGBUS` on a full filesystem.
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, HEADER_SIZE as u64)?;
         let file_size = metadata.len().saturating_as::<usize>().max(MIN_FILE_SIZE);
         file.set_len(file_size as u64)?;
         let (capacity, protection) = (capacity.max(file_size), libc::PROT_READ | libc::PROT_WRITE);
@@ -81,7 +88,8 @@ impl MappedFile {
         }
         let id = StorageId { boot_id, file_id: get_file_id(&metadata) };
         let (file_size, growth_lock) = (file_size.into(), Mutex::new(()));
-        let mapped = Mapping { address: address.cast(), capacity, file_size, growth_lock, path: path.to_owned(), id };
+        let (path, counter) = (path.to_owned(), CommitCounter::open(path, id.file_id).ok());
+        let mapped = Mapping { address: address.cast(), capacity, file_size, growth_lock, path, id, counter };
         // Guest data stays out of core dumps, and a child process does not keep the lock.
         mapped.advise(0..capacity, libc::MADV_DONTDUMP)?;
         mapped.advise(0..capacity, libc::MADV_DONTFORK)?;
@@ -114,6 +122,23 @@ impl Mapping {
         file.set_len(size as u64).map(|()| self.file_size.store(size, Ordering::Release))
     }
 
+    fn get_word(&self, offset: usize) -> &AtomicU64 {
+        assert!(offset.is_multiple_of(8), "offset {offset} is not a multiple of 8");
+        // SAFETY: the word is aligned, and lies in the mapping.
+        unsafe { AtomicU64::from_ptr(self.get_pointer(offset, 8).cast()) }
+    }
+
+    fn get_commit_count(&self) -> u64 {
+        u64::from_le(self.get_word(COMMIT_COUNT_OFFSET).load(Ordering::Relaxed))
+    }
+
+    fn store_word(&self, offset: usize, word: u64) {
+        // A process that is killed completes every store that it has executed, so only their program order matters.
+        compiler_fence(Ordering::SeqCst);
+        self.get_word(offset).store(word.to_le(), Ordering::Relaxed);
+        compiler_fence(Ordering::SeqCst);
+    }
+
     fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         let file_size = self.get_file_size();
         assert!(offset + length <= file_size, "{length} bytes at {offset} exceed file_size {file_size}");
@@ -124,6 +149,10 @@ impl Mapping {
 impl Storage for MappedFile {
     fn get_id(&self) -> StorageId {
         self.0.id
+    }
+
+    fn is_rolled_back(&self) -> bool {
+        self.0.counter.as_ref().is_some_and(|counter| counter.is_rolled_back(self.0.get_commit_count()))
     }
 
     fn share(&self) -> Box<dyn Storage> {
@@ -162,12 +191,10 @@ impl Storage for MappedFile {
     }
 
     fn commit(&mut self, offset: usize, word: u64) {
-        assert!(offset.is_multiple_of(8), "offset {offset} is not a multiple of 8");
-        // A process that is killed completes every store that it has executed, so only their program order matters.
-        compiler_fence(Ordering::SeqCst);
-        // SAFETY: the word is aligned, and lies in the mapping.
-        unsafe { AtomicU64::from_ptr(self.0.get_pointer(offset, 8).cast()) }.store(word.to_le(), Ordering::Relaxed);
-        compiler_fence(Ordering::SeqCst);
+        let commit_count = self.0.get_commit_count().wrapping_add(1);
+        self.0.store_word(offset, word);
+        self.0.store_word(COMMIT_COUNT_OFFSET, commit_count);
+        self.0.counter.iter().for_each(|counter| counter.set_count(commit_count));
     }
 }
 

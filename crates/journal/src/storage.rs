@@ -15,6 +15,11 @@ pub struct StorageId {
 pub trait Storage: Send {
     fn get_id(&self) -> StorageId;
 
+    /// Returns whether something other than a journal has undone commits.
+    fn is_rolled_back(&self) -> bool {
+        false
+    }
+
     /// Returns another handle of the same bytes. Only one handle at a time may access a range.
     fn share(&self) -> Box<dyn Storage>;
 

@@ -385,3 +385,33 @@ fn only_a_large_journal_preallocates_and_its_next_appends_need_no_new_segment() 
     assert_eq!(budget.get_used_bytes(), 24 * SEGMENT_SIZE as u64);
     assert_eq!(read_generations(&open_journal(storage.take_snapshot()).unwrap())[&1][&127], 3);
 }
+
+#[test]
+fn refuses_a_file_whose_earlier_content_was_written_back() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (path, budget) = (directory.path().join("1.journal"), Budget::new(1 << 30));
+    let paths = [path.clone(), path.with_extension(wakedisk_journal::COUNTER_EXTENSION)];
+    let open_file = || open_journal(MappedFile::open(&path, 0, 1).unwrap()).map(drop);
+    for (file_count, is_truncated) in [(1, false), (1, true), (2, true)] {
+        let mut journal = create_journal(MappedFile::create(&path, budget.get_max_journal_size(), 1).unwrap(), &budget);
+        append_blocks(&mut journal, 0..1, 1);
+        let copies = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        append_blocks(&mut journal, 0..1, 2);
+        drop(journal);
+        assert_eq!(open_file(), Ok(()));
+        for (path, copy) in paths.iter().zip(copies).take(file_count) {
+            let mut file = std::fs::File::options().write(true).truncate(is_truncated).open(path).unwrap();
+            std::io::Write::write_all(&mut file, &copy).unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(
+                open_file(),
+                Err(JournalError::RolledBack),
+                "file_count={file_count} is_truncated={is_truncated}"
+            );
+        }
+    }
+    // A journal of release 0.5.0 has no counter.
+    std::fs::remove_file(&paths[1]).unwrap();
+    assert_eq!(open_file(), Ok(()));
+}

@@ -23,7 +23,7 @@ mod write;
 mod writeback;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -61,6 +61,8 @@ use crate::tenants::DiskKeys;
 use crate::util::memory::{MemoryAccount, MemoryBudget};
 use crate::util::precondition::DiskVersion;
 use crate::util::supervisor::Supervisor;
+
+const READ_KIND: &str = "read";
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DiskStatus {
@@ -108,6 +110,7 @@ pub struct Disk {
     wake_nonce: u64,
     /// Only [`Self::set_size`] changes it.
     size: AtomicU64,
+    has_read_deadline: AtomicBool,
     state: Mutex<State>,
     memory: Arc<MemoryAccount>,
     durability: Arc<DurabilityTracker>,
@@ -154,6 +157,7 @@ impl Disk {
             details: Mutex::new(head.into()),
             wake_nonce: head.wake_nonce,
             size: AtomicU64::new(head.size),
+            has_read_deadline: AtomicBool::new(true),
             state: Mutex::new(State {
                 phase: Phase::Open,
                 access: Access::ReadWrite,
@@ -412,6 +416,11 @@ impl Disk {
         }
     }
 
+    /// Exempts reads from `request_deadline`. A failed page fault kills its process.
+    pub fn remove_read_deadline(&self) {
+        self.has_read_deadline.store(false, Relaxed);
+    }
+
     /// Every request of a guest that can wait passes through this. `kind` names it in a stall reason.
     async fn serve_request<T>(
         &self,
@@ -420,14 +429,17 @@ impl Disk {
     ) -> Result<T, BlockError> {
         let _guard = self.pending_requests.add_request(kind);
         let request = self.get_guest_scope().instrument(request);
-        let Some(deadline) = self.services.config.request_deadline else { return request.await };
+        let has_deadline = kind != READ_KIND || self.has_read_deadline.load(Relaxed);
+        let Some(deadline) = self.services.config.request_deadline.filter(|_| has_deadline) else {
+            return request.await;
+        };
         let result = tokio::time::timeout(deadline, request).await;
         result.unwrap_or_else(|_| Err(BlockError::Io(format!("request exceeded the deadline of {deadline:?}"))))
     }
 
     /// Runs `read` once no other host can have written to the disk before this call.
     async fn serve_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T, BlockError> {
-        self.serve_request("read", async {
+        self.serve_request(READ_KIND, async {
             self.confirm_ownership().await?;
             Ok(read.await?)
         })

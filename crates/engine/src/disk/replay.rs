@@ -52,7 +52,7 @@ impl Replay {
                 Change::Spill(spill) => changes.spill = Some(spill),
             }
         });
-        result.map_err(|error| EngineError::Damaged(error.to_string()))?;
+        result.map_err(|error| EngineError::Conflict(error.to_string()))?;
         generations
             .retain(|_, changes| changes.spill.is_some() || !changes.stored.is_empty() || !changes.written.is_empty());
         Ok(Self { journal, memory, generations })

@@ -194,7 +194,7 @@ impl Exports {
         self.state.lock().socket_error.clone()
     }
 
-    /// Serves `disk`, or releases it if that fails. The caller runs exclusively.
+    /// Serves `disk`, or releases it if that fails: to a suspension in a resumption, which can then be repeated. The caller runs exclusively.
     pub async fn open_export(
         self: &Arc<Self>,
         disk: Arc<Disk>,
@@ -208,6 +208,7 @@ impl Exports {
             device.add_earlier_totals(None);
         }
         self.rate_quotas.attach_device(&device);
+        let is_resumption = matches!(source, ExportSource::Resumption);
         let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
         let description = ExportDescription {
@@ -231,9 +232,13 @@ impl Exports {
         let export = match bind_export.await {
             Ok(export) => Arc::new(export),
             Err(error) => {
-                let result = self.engine.sleep_disk(&name).await;
-                self.remove_attachment(disk.attachment_id()).await;
-                result?;
+                if is_resumption {
+                    self.engine.suspend_disk(&name).await?;
+                } else {
+                    let result = self.engine.sleep_disk(&name).await;
+                    self.remove_attachment(disk.attachment_id()).await;
+                    result?;
+                }
                 return Err(HostError::new(
                     ErrorKind::HostUnavailable,
                     format!("cannot export disk {name}: {error:#}"),

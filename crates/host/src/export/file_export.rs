@@ -144,8 +144,12 @@ impl GuestSocket for FileExport {
     async fn suspend(self: Arc<Self>) {
         let Some(session) = self.get_server().detach().await else { return };
         // The service may have restarted just now. After a failure, the next process mounts a new file.
-        if let Err(error) = retry_during_shortage("hold a file", || self.mounts.hold_session(&session)).await {
-            tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "the file's requests will fail");
+        match retry_during_shortage("hold a file", || self.mounts.hold_session(&session)).await {
+            // The stop may wait for the store, so the wait for the next process begins only when this one exits.
+            Ok(session) => std::mem::forget(session.map(Session::into_lease)),
+            Err(error) => {
+                tracing::error!(path = %self.path.display(), error = format!("{error:#}"), "the file's requests will fail");
+            }
         }
     }
 

@@ -5,6 +5,7 @@
 //! | `journals` | A directory, or if `--socket-dir` is not in tmpfs, a link to one in `/dev/shm` |
 //! | `journals/ID.journal` | The journal of an attachment |
 //! | `journals/store` | The result of the check of the store, until a graceful stop |
+//! | `journals/ID.count` | The number of its commits |
 //! | `journals/owner` | See [`crate::export::shared_memory`] |
 //! | `ID.resume` | The header of a suspended disk's journal, if that would not outlast the daemon's container |
 
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use wakedisk_engine::AttachmentId;
-use wakedisk_journal::{Budget, MappedFile, Origin, WriteJournal, read_boot_id};
+use wakedisk_journal::{Budget, COUNTER_EXTENSION, MappedFile, Origin, WriteJournal, read_boot_id};
 
 use crate::export::crash_attribution::JOURNAL_EXTENSION;
 use crate::export::shared_memory::{SHARED_MEMORY_PATH, create_linked_directory, remove_linked_directory};
@@ -116,8 +117,14 @@ impl JournalDirectory {
     }
 
     pub fn remove_journal(&self, id: AttachmentId) -> anyhow::Result<()> {
-        let paths = self.find_journal_path(id).into_iter().chain([self.get_saved_header_path(id)]);
-        Ok(paths.into_iter().try_for_each(|path| remove_file(&path))?)
+        Ok(self.remove_mapped_files(id).and_then(|()| remove_file(&self.get_saved_header_path(id)))?)
+    }
+
+    /// Leaves a saved header.
+    pub fn remove_mapped_files(&self, id: AttachmentId) -> io::Result<()> {
+        let Some(directory) = self.find_directory() else { return Ok(()) };
+        let remove = |extension| remove_file(&directory.join(format!("{id}.{extension}")));
+        [JOURNAL_EXTENSION, COUNTER_EXTENSION].into_iter().try_for_each(remove)
     }
 
     /// Saves the header of a suspended disk's journal, unless the journal itself is in the socket directory.
@@ -135,9 +142,13 @@ impl JournalDirectory {
         let (path, text) = (self.get_saved_header_path(id), serde_json::to_vec(&header)?);
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
         match (file.and_then(|mut file| file.write_all(&text)), journal_path) {
-            (Ok(()), journal_path) => Ok(journal_path.map_or(Ok(()), |path| remove_file(&path))?),
+            (Ok(()), _) => Ok(self.remove_mapped_files(id)?),
             // The journal in `/dev/shm` serves every restart that keeps that filesystem.
-            (Err(error), Some(_)) if error.kind() == ErrorKind::StorageFull => Ok(remove_file(&path)?),
+            (Err(error), Some(_)) => {
+                tracing::warn!(path = %path.display(), %error, "cannot save the header of a write journal");
+                drop(remove_file(&path));
+                Ok(())
+            }
             (Err(error), _) => Err(error).with_context(|| format!("cannot write {}", path.display())),
         }
     }
@@ -145,6 +156,10 @@ impl JournalDirectory {
     /// Replaces a saved header by a journal without changes, which matches only the head of a suspended disk.
     fn restore_saved_header(&self, id: AttachmentId) -> anyhow::Result<()> {
         let path = self.get_saved_header_path(id);
+        if self.find_journal_path(id).is_some_and(|path| is_initialized(&path)) {
+            drop(remove_file(&path));
+            return Ok(());
+        }
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
@@ -153,7 +168,6 @@ impl JournalDirectory {
             |header: &SavedHeader| header.boot_id.as_ref().is_none_or(|id| *id == self.boot_id.to_string());
         let header = serde_json::from_slice(&text).ok().filter(is_current);
         match header.filter(|header| header.description.encode().len() <= wakedisk_journal::MAX_METADATA_SIZE) {
-            _ if self.find_journal_path(id).is_some_and(|path| is_initialized(&path)) => {}
             Some(SavedHeader { description, generation, .. }) => {
                 let origin = Origin { attachment_id: id, wake_nonce: rand::random(), generation };
                 WriteJournal::create(

@@ -7,6 +7,7 @@ pub mod crash_attribution;
 mod descriptor_shortage;
 pub mod exports;
 mod file_export;
+mod file_leases;
 pub mod handover;
 mod journal_directory;
 pub mod limiter;
@@ -73,6 +74,7 @@ impl Export {
         if options.is_mappable {
             device.disk.keep_blocks_out_of_log();
             device.disk.extend_history();
+            device.disk.remove_read_deadline();
         }
         let (announced_size, device) = (device.size().into(), Arc::new(device));
         let socket = sockets.bind_socket(device.disk.clone(), device.clone(), options, predecessor).await?;

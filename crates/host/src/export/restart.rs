@@ -58,21 +58,22 @@ async fn expire_blocking_requests(exports: &Exports) -> Infallible {
 }
 
 async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResult<()> {
-    let result = suspend_and_preserve(&exports, &export).await;
-    if result.is_err() {
-        export.close().await;
-        exports.remove_attachment(export.disk().attachment_id()).await;
-    }
-    // A wake has taken such a disk with every completed write, which leaves nothing to resume.
-    if export.disk().is_released_to_wake() { Ok(()) } else { result }
-}
-
-async fn suspend_and_preserve(exports: &Exports, export: &Export) -> HostResult<()> {
-    let disk = export.disk();
+    let (disk, attachment_id) = (export.disk(), export.disk().attachment_id());
     export.suspend().await;
-    let info = exports.engine.suspend_disk(disk.name()).await?;
+    let info = match exports.engine.suspend_disk(disk.name()).await {
+        Ok(info) => info,
+        Err(error) => {
+            export.close().await;
+            exports.remove_attachment(attachment_id).await;
+            // A wake has taken such a disk with every completed write, which leaves nothing to resume.
+            return if disk.is_released_to_wake() { Ok(()) } else { Err(error.into()) };
+        }
+    };
     tracing::info!(disk = %info.name, generation = info.generation, "disk is suspended");
-    let result =
-        exports.sockets.preserve_journal(disk.attachment_id(), export.get_description(), info.generation).await;
+    let result = exports.sockets.preserve_journal(attachment_id, export.get_description(), info.generation).await;
+    if result.is_err() {
+        // This keeps the files of an attachment that still has its journal.
+        drop(exports.sockets.release_attachment(attachment_id).await);
+    }
     result.map_err(|error| HostError::new(ErrorKind::Internal, format!("cannot keep the write journal: {error:#}")))
 }

@@ -212,7 +212,7 @@ async fn attempt_resumption(
                 }
             })?;
             let export = exports.open_export(disk, options, limits, ExportSource::Resumption).await;
-            export.map_err(Failure::Refused)?.device.add_earlier_totals(io_totals);
+            export.map_err(postpone_resumption)?.device.add_earlier_totals(io_totals);
             exports.metrics.resumptions.inc();
             Ok(())
         };

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use wakedisk_engine::AttachmentId;
 use wakedisk_export::SharedFd;
+use wakedisk_journal::COUNTER_EXTENSION;
 
 use crate::export::access::allow_search;
 use crate::export::crash_attribution::JOURNAL_EXTENSION;
@@ -68,7 +69,13 @@ impl SocketDirectory {
             "its absolute path has {length} bytes, and the length limit of Unix sockets allows {MAX_DIRECTORY_LENGTH}"
         );
         let directory = Self::new(path.clone(), lock_directory(&path)?)?;
-        directory.journals.create_directory()?;
+        let journal_directory = directory.journals.create_directory()?;
+        // A crash, or release 0.5.0, can leave the counter of a journal that it has removed.
+        for id in
+            list_files(&journal_directory, COUNTER_EXTENSION)?.into_iter().filter(|id| !directory.has_journal(*id))
+        {
+            directory.journals.remove_mapped_files(id)?;
+        }
         directory.list_attachments()?.into_iter().try_for_each(|id| directory.remove_attachment_files(id))?;
         Ok(directory)
     }

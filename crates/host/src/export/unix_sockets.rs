@@ -17,6 +17,7 @@ use wakedisk_journal::Storage;
 use crate::export::access::{grant_access, resolve_user};
 use crate::export::descriptor_shortage::retry_during_shortage;
 use crate::export::file_export::{FileExport, remove_mount};
+use crate::export::file_leases::FileLeases;
 use crate::export::mount_service::create_mount_client;
 use crate::export::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::runtime::GUEST_EXECUTOR;
@@ -40,6 +41,7 @@ fn compute_max_concurrent_opens(descriptor_limit: u64) -> usize {
 pub struct UnixSockets {
     directory: Arc<SocketDirectory>,
     mounts: Arc<MountClient>,
+    leases: Arc<FileLeases>,
 }
 
 impl UnixSockets {
@@ -47,14 +49,19 @@ impl UnixSockets {
     pub fn new(directory: SocketDirectory, mount_socket: Option<PathBuf>) -> Self {
         LazyLock::force(&GUEST_EXECUTOR);
         let mounts = Arc::new(create_mount_client(directory.path(), mount_socket));
-        Self { directory: Arc::new(directory), mounts }
+        Self { directory: Arc::new(directory), leases: Arc::new(FileLeases::new(mounts.clone())), mounts }
     }
 
-    /// Starts to remove the files of a killed daemon, in case its mount service was killed too. Must precede any wake.
+    /// Starts to remove the files of a killed daemon, in case its mount service was killed too, and holds those that
+    /// can be resumed. Must precede any wake.
     pub fn remove_stale_mounts(&self) -> anyhow::Result<()> {
         let ids = self.directory.list_files(MOUNT_EXTENSION)?;
-        for id in ids.into_iter().filter(|&id| self.directory.has_unresumable_mount(id)) {
-            let Self { directory, mounts } = self.clone();
+        for id in ids {
+            if !self.directory.has_unresumable_mount(id) {
+                self.leases.hold_file(id);
+                continue;
+            }
+            let Self { directory, mounts, .. } = self.clone();
             tokio::spawn(async move {
                 if let Err(error) = remove_mount(&directory, &mounts, id).await {
                     tracing::warn!(%id, error = format!("{error:#}"), "cannot remove the file of an earlier process");
@@ -105,8 +112,9 @@ impl Sockets for UnixSockets {
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
         let id = disk.attachment_id();
         if options.protocol == Protocol::File {
+            self.leases.release_file(id);
             let session = if let Some(DetachedSocket::File(session)) = predecessor { session } else { None };
-            let Self { directory, mounts } = self.clone();
+            let Self { directory, mounts, .. } = self.clone();
             return Ok(Arc::new(FileExport::bind(directory, mounts, id, device, options, session).await?));
         }
         let run_bind_job = |predecessor| {
@@ -142,8 +150,17 @@ impl Sockets for UnixSockets {
         attachment_id: AttachmentId,
         capacity: usize,
     ) -> anyhow::Result<Option<Box<dyn Storage>>> {
-        let open_file = || self.run_job(move |directory| directory.journals.open_journal(attachment_id, capacity));
-        let file = retry_during_shortage("open a write journal", open_file).await?;
+        let open_file = || {
+            self.run_job(move |directory| {
+                let has_mount = directory.get_file_path(attachment_id, MOUNT_EXTENSION).exists();
+                Ok((directory.journals.open_journal(attachment_id, capacity)?, has_mount))
+            })
+        };
+        let (file, has_mount) = retry_during_shortage("open a write journal", open_file).await?;
+        // The journal's lock shows that no process serves the file.
+        if has_mount && file.is_some() {
+            self.leases.hold_file(attachment_id);
+        }
         Ok(file.map(|file| Box::new(file) as _))
     }
 
@@ -172,7 +189,11 @@ impl Sockets for UnixSockets {
         let remove_files = self.run_job(move |directory| {
             directory.remove_attachment_files(attachment_id).map(|()| directory.has_unresumable_mount(attachment_id))
         });
-        if remove_files.await? { remove_mount(&self.directory, &self.mounts, attachment_id).await } else { Ok(()) }
+        if !remove_files.await? {
+            return Ok(());
+        }
+        self.leases.release_file(attachment_id);
+        remove_mount(&self.directory, &self.mounts, attachment_id).await
     }
 }
 

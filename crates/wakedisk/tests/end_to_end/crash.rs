@@ -87,6 +87,41 @@ async fn busy_guests_continue_through_kills_and_an_upgrade() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_a_journal_whose_earlier_content_was_written_back() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (attachment, client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    let earlier_content = fs::read(find_journal(&host, &attachment)).unwrap();
+    client.write(0, generate_data(DATA.len())).await.unwrap();
+    host.kill();
+    fs::write(find_journal(&host, &attachment), earlier_content).unwrap();
+    assert_restart_refuses(&fixture, &attachment, "an earlier content").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_keeps_a_journal_whose_header_cannot_be_saved() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (attachment, _client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    fs::create_dir(host.get_socket_directory().join(format!("{}.resume", attachment.id))).unwrap();
+    assert!(host.terminate().await.unwrap().success());
+    host.restart().await.unwrap();
+    assert_continues(&fixture, &attachment).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumption_waits_until_its_socket_can_be_created() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (attachment, _client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    host.kill();
+    fs::remove_file(&attachment.socket_path).unwrap();
+    fs::create_dir(&attachment.socket_path).unwrap();
+    host.restart().await.unwrap();
+    wait_until("a failed attempt", async || host.get_process().read_log_tail().contains("was not resumed")).await;
+    fs::remove_dir(&attachment.socket_path).unwrap();
+    wait_until("the socket", async || attachment.socket_path.exists()).await;
+    assert_continues(&fixture, &attachment).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn qemu_reads_its_unflushed_write_after_a_kill() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (attachment, client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
@@ -207,6 +242,8 @@ async fn refuses_the_journal_of_an_earlier_process() {
     assert_continues(&fixture, &attachment).await.write(MIB as u64, DATA).await.unwrap();
     host.kill();
     fs::write(&path, outdated).unwrap();
+    // Without the count of its commits, only the wake nonce dates the journal.
+    fs::remove_file(path.with_extension("count")).unwrap();
     assert_restart_refuses(&fixture, &attachment, "was woken, slept or changed").await;
 }
 

@@ -510,3 +510,45 @@ async fn drain_keeps_a_pending_journal_whose_head_has_another_host_name_or_is_da
         assert!(disk.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA, "{case}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resumption_waits_for_a_lost_or_damaged_head() {
+    for replacement in [None, Some("damaged".into())] {
+        let cluster = Cluster::default();
+        let [crashed, restarted] = cluster.start_hosts().await;
+        let attachment_id = create_written_disk(&crashed).await.attachment_id();
+        crashed.process.crash();
+        wait_for_takeover(&restarted).await;
+        *restarted.socket.journals.lock() = crashed.socket.journals.lock().clone();
+        let (exports, key) = (&restarted.daemon.exports, cluster.store.list_keys("heads/").remove(0));
+        let head = cluster.store.get_object(&key);
+        cluster.store.set_object(&key, replacement);
+        let error = wakedisk_host::resume_export(exports, attachment_id).await.unwrap_err().into_api_error();
+        assert_eq!(error.kind, ErrorKind::Busy, "{error}");
+        cluster.store.set_object(&key, head);
+        wakedisk_host::resume_export(exports, attachment_id).await.unwrap();
+        let disk = restarted.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap();
+        assert!(disk.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_deadline_fails_no_read_of_a_mappable_file() {
+    let request_deadline = Some(Duration::from_secs(2));
+    let host = Cluster::default().start_host(|config, _| config.request_deadline = request_deadline).await;
+    for mappable in [false, true] {
+        let name = format!("disk-{mappable}");
+        host.client.create_disk(&name, DISK_SIZE).await.unwrap();
+        let request = WakeRequest { protocol: wakedisk_api::Protocol::File, mappable, ..WakeRequest::default() };
+        host.client.wake_disk(&name, &request).await.unwrap();
+        let device = host.daemon.exports.get_export(&name.parse().unwrap()).unwrap().device.clone();
+        host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        // Reads stall once the lease has ended.
+        sleep(Duration::from_secs(5)).await;
+        let end_outage = async {
+            sleep(Duration::from_secs(10)).await;
+            host.connection.clear_interceptor();
+        };
+        assert_eq!(tokio::join!(device.read(0, BLOCK_SIZE), end_outage).0.is_ok(), mappable);
+    }
+}

@@ -118,7 +118,13 @@ impl Checkpointer {
             self.disk.request_checkpoint();
             return Err(error);
         }
-        match self.services.heads.swap_head(requester, base, head).await {
+        let result = loop {
+            match self.services.heads.swap_head(requester, base, head.clone()).await {
+                Err(error) if error.is_temporary() => self.wait_before_retry(&error).await,
+                result => break result,
+            }
+        };
+        match result {
             Ok(HeadWrite::Written(written)) => self.stored = written,
             Ok(HeadWrite::Conflict(conflicting)) => return Ok(Some(conflicting)),
             Err(error) => return Err(self.close_disk(CloseCause::Damaged(error.to_string()))),

@@ -52,6 +52,8 @@ const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
 /// Covers the checkpoint that prepares a hand-over, and the drain of the guest's requests.
 const POSTPONEMENT: Duration = Duration::from_secs(1);
 
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// Dropped without a value if the disk is closed before its request is served.
 pub(super) type Reply<T> = oneshot::Sender<Result<T>>;
 
@@ -308,6 +310,11 @@ impl Checkpointer {
         }
         self.close_disk(CloseCause::Released);
         Ok(self.stored.clone())
+    }
+
+    async fn wait_before_retry(&self, error: &EngineError) {
+        tracing::warn!(disk = %self.disk.name(), %error, "cannot change the disk's head; retrying");
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 
     /// Discards whatever is not durable. Returns the error with which every waiting and future request fails.

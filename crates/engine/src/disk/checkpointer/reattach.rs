@@ -158,7 +158,13 @@ impl Checkpointer {
         self.services
             .supervisor
             .spawn_task("disk", async move { drop(manifest.load_directories(&services.packs.pages, requester).await) });
-        let log = match self.reclaim_head(current).await {
+        let result = loop {
+            match self.reclaim_head(current.clone()).await {
+                Err(error) if error.is_temporary() => self.wait_before_retry(&error).await,
+                result => break result,
+            }
+        };
+        let log = match result {
             Ok(Some(log)) => log,
             Ok(None) => return Err(self.close_disk(CloseCause::Fenced)),
             Err(error) => return Err(self.close_disk(CloseCause::Damaged(error.to_string()))),
