@@ -40,6 +40,8 @@ pub struct Tenants {
     /// The faults of the key store, which affect all hosts.
     pub network: Arc<Network>,
     master_key: Arc<SecretKey>,
+    /// The record of [`VOLATILE_TENANT`] before any rotation.
+    first_record: Bytes,
     /// The record of [`VOLATILE_TENANT`] while the key store lacks it.
     lost_record: Mutex<Option<Bytes>>,
     has_been_disabled: Mutex<bool>,
@@ -104,7 +106,18 @@ impl Tenants {
             store.set_object(&key, Some(encode_object(&key, &marker)));
         }
         let (network, lost_record, has_been_disabled, key_returned_at, disk_tenants) = Default::default();
-        Self { key_store, network, master_key, lost_record, has_been_disabled, key_returned_at, disk_tenants }
+        let first_record = key_store.get_object(&format_tenant_key(&parse_tenant(VOLATILE_TENANT)));
+        let first_record = first_record.expect("the record was written");
+        Self {
+            key_store,
+            network,
+            master_key,
+            first_record,
+            lost_record,
+            has_been_disabled,
+            key_returned_at,
+            disk_tenants,
+        }
     }
 
     pub fn create_access(&self, connection: Arc<Connection>) -> KeyStoreAccess {
@@ -198,8 +211,16 @@ async fn withhold_key(world: &World, tenants: &Tenants) {
             *tenants.has_been_disabled.lock() = true;
             write_volatile_record(&tenants.key_store, &record, TenantState::Disabled);
         }
-        Some(replacement) => {
-            world.recorder.record_event("fault.key_lost", (replacement.is_some(), duration));
+        Some(mut replacement) => {
+            let marker =
+                world.store.get_object(&key).and_then(|bytes| decode_object::<TenantMarker>(&key, &bytes).ok());
+            // Before a rotation, the first record is not outdated.
+            if marker.is_some_and(|marker| marker.key_index > 0) && random.draw_bool(0.5) {
+                world.recorder.record_event("fault.record_rolled_back", duration);
+                replacement = Some(tenants.first_record.clone());
+            } else {
+                world.recorder.record_event("fault.key_lost", (replacement.is_some(), duration));
+            }
             *tenants.lost_record.lock() = Some(record);
             tenants.key_store.set_object(&key, replacement);
         }

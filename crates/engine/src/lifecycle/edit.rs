@@ -208,7 +208,8 @@ impl DiskManager {
             let current = match self.heads.try_load_snapshots(requester, stored, query).await? {
                 SnapshotLoad::Superseded(current) => current,
                 SnapshotLoad::Loaded(loaded) => {
-                    let Some(mut head) = apply_edit(&loaded)? else { return Ok(loaded) };
+                    let keep_head = || options.is_swap_required.then(|| loaded.head.clone());
+                    let Some(mut head) = apply_edit(&loaded)?.or_else(keep_head) else { return Ok(loaded) };
                     check_disk_version(&loaded.key, &loaded.head)?;
                     protocol::head::clear_recovered_holder(&mut head);
                     let is_deletion = head.state != DiskState::Live;

@@ -51,7 +51,8 @@ impl DiskManager {
             }
             check_labels(&labels).map(|()| protocol::head::set_labels(head, labels))
         };
-        let options = ReleaseOptions { is_repetition_unsafe: true, ..ReleaseOptions::default() };
+        let options =
+            ReleaseOptions { is_repetition_unsafe: true, is_swap_required: true, ..ReleaseOptions::default() };
         let stored =
             self.run_exclusively(name, async move |manager, name| match manager.get_unpurged_disk(&name).await {
                 Some(disk) => disk.edit_details(update).await,

@@ -25,6 +25,8 @@ pub(crate) struct ReleaseOptions {
     pub attachment_id: Option<AttachmentId>,
     /// The edit cannot tell a head that never had it from one in which another request has undone it.
     pub is_repetition_unsafe: bool,
+    /// Swaps the head even if the edit leaves it unchanged, so that the swap of a failed opposite request cannot land later.
+    pub is_swap_required: bool,
     /// With [`DamagePolicy::Ignore`], also accepts a disk whose records only lack their key.
     pub is_purge: bool,
 }

@@ -8,7 +8,8 @@ use wakedisk_format::{
 };
 
 use super::admin::TenantAdmin;
-use super::binding::{BoundStores, Effect, format_key_store_address, format_store_address, has_same_key_store};
+use super::binding::{BoundStores, Effect, format_key_store_address, format_store_address};
+use super::catalog::TenantPage;
 use super::key_store::COMMAND_TIMEOUT;
 use super::main_objects::update_main_object;
 use super::markers::{CONCURRENT_RECORD_COUNT, add_key, describe_absent_tenant, parse_listed_key};
@@ -35,12 +36,14 @@ impl BoundStores {
             let keys = self.unwrap_current_keys(name, Some(&marker), &record)?;
             Ok(add_key(Some(marker), &record, &keys, record.active_key_index))
         };
-        self.rewrite_marker(name, verify_record).await.map(drop)
+        match self.rewrite_marker(name, verify_record).await {
+            Ok(_) | Err(EngineError::NotFound(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Fails unless this host's key store has every key that the main bucket records.
-    async fn verify_copy(&self) -> Result<()> {
-        let names = Vec::from_iter(self.list_markers().await.iter().filter_map(parse_listed_key));
+    /// Fails unless this host's key store has every key that the main bucket records for `names`.
+    async fn verify_tenants(&self, names: Vec<TenantName>) -> Result<()> {
         let checks = stream::iter(names).map(|name| self.verify_tenant(name)).buffer_unordered(CONCURRENT_RECORD_COUNT);
         checks.boxed().try_collect().await.map_err(|error| match error {
             EngineError::KeyUnavailable(cause) => EngineError::KeyUnavailable(format!(
@@ -70,7 +73,7 @@ impl BoundStores {
                 key_store = format_key_store_address(&self.addresses),
                 "this host has a copy of the key store, so tenants cannot be changed until `wakedisk tenant adopt`"
             );
-            self.verify_copy().await?;
+            self.verify_tenants(self.list_markers().await.iter().filter_map(parse_listed_key).collect()).await?;
             self.edit_binding(|binding| binding.is_destination_complete |= *binding == suspended).await?;
         }
         Ok(())
@@ -92,8 +95,8 @@ impl TenantAdmin {
         key_store.check_master_keys(&record)?;
         let own = &stores.build_owner(true).await?;
         let check_previous_owner = |owner: Option<&KeyStoreOwner>| {
-            // The owner of a copy at another address names the original.
-            let Some(owner) = owner.filter(|owner| has_same_key_store(&owner.addresses, addresses)) else {
+            // The owner of a copy at another URL names the original. Another endpoint may lead to the original itself.
+            let Some(owner) = owner.filter(|owner| owner.addresses.key_store_url == addresses.key_store_url) else {
                 return Ok(());
             };
             match previous_store_url
@@ -105,13 +108,15 @@ impl TenantAdmin {
         };
         check_previous_owner(key_store.read_value(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await?.as_ref())?;
 
-        let suspended = match binding {
-            Some(_) => Some(stores.suspend_commands().await?),
-            None => stores.read_binding().await?,
-        };
-        let is_move = suspended.as_ref().is_none_or(|binding| !stores.is_bound_copy(binding));
-        if is_move {
-            stores.verify_copy().await?;
+        if binding.is_some() {
+            stores.announce_copy().await?;
+        }
+        let suspended = stores.read_binding().await?;
+        if suspended.as_ref().is_some_and(|binding| !stores.is_bound_copy(binding)) {
+            // The copy may have changed since it was announced.
+            stores.verify_tenants(self.list_all_tenants().await?.unreadable_names).await?;
+        } else if suspended.is_none() {
+            stores.verify_tenants(stores.list_markers().await.iter().filter_map(parse_listed_key).collect()).await?;
         }
         let replace_owner = |old: Option<KeyStoreOwner>| {
             let new = KeyStoreOwner { nonce: stores.generate_nonce(), ..own.clone() };
@@ -120,34 +125,40 @@ impl TenantAdmin {
         key_store.update_object(KEY_STORE_OWNER_KEY, replace_owner).await?;
         let new = stores.build_binding(&record);
         let replace_binding = |old: Option<KeyStoreBinding>| {
-            let get_copies = |binding: &KeyStoreBinding| (binding.addresses.clone(), binding.destination.clone());
             let describe_race = || {
                 EngineError::Conflict(format!("{KEY_STORE_BINDING_KEY} has changed meanwhile: run the command again"))
             };
-            let is_expected =
-                old.as_ref() == Some(&new) || old.as_ref().map(get_copies) == suspended.as_ref().map(get_copies);
+            let is_verified = |old: &KeyStoreBinding| {
+                stores.is_bound_copy(old) || stores.is_destination(old) && old.is_destination_complete
+            };
+            let is_expected = old.as_ref().map_or(suspended.is_none(), is_verified);
             ready(is_expected.then(|| new.clone()).ok_or_else(describe_race))
         };
         update_main_object(&stores.main_store, KEY_STORE_BINDING_KEY, replace_binding).await?;
         // This cluster's markers say nothing about what another cluster has done with the key store.
         if previous_store_url.is_none() {
-            self.repeat_destructions().await?;
-        }
-        Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
-    }
-
-    /// Erases the keys of the tenants that were destroyed after the key store was copied.
-    async fn repeat_destructions(&self) -> Result<()> {
-        let mut after = None;
-        loop {
-            let page = self.list_tenants(after.as_ref()).await?;
-            for info in page.tenants {
+            for info in self.list_all_tenants().await?.tenants {
+                // The tenant was destroyed after the key store had been copied.
                 if info.state == TenantState::Destroyed && info.master_key_id.is_some() {
                     self.destroy_tenant(&info.name, info.id).await?;
                 }
             }
-            let Some(next_after) = page.next_after else { return Ok(()) };
-            after = Some(next_after);
+        }
+        Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
+    }
+
+    /// Returns all pages as one. A repetition reads only the tenants that have changed.
+    async fn list_all_tenants(&self) -> Result<TenantPage> {
+        let mut all = TenantPage::default();
+        loop {
+            let TenantPage { tenants, unreadable_names, next_after } =
+                self.list_tenants(all.next_after.as_ref()).await?;
+            all.tenants.extend(tenants);
+            all.unreadable_names.extend(unreadable_names);
+            all.next_after = next_after;
+            if all.next_after.is_none() {
+                return Ok(all);
+            }
         }
     }
 }

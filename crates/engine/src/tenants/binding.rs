@@ -49,7 +49,7 @@ fn are_both_colocated(first: &StoreAddresses, second: &StoreAddresses) -> bool {
     [first, second].iter().all(|addresses| addresses.store_endpoint == addresses.key_store_endpoint)
 }
 
-pub(super) fn has_same_key_store(first: &StoreAddresses, second: &StoreAddresses) -> bool {
+fn has_same_key_store(first: &StoreAddresses, second: &StoreAddresses) -> bool {
     first.key_store_url == second.key_store_url
         && (first.key_store_endpoint == second.key_store_endpoint || are_both_colocated(first, second))
 }
@@ -282,9 +282,9 @@ impl BoundStores {
             let is_allowed = owner.is_confirmed || effect < Effect::ErasesKeys;
             return if is_allowed { Ok(()) } else { Err(self.describe_unknown_owner()) };
         }
-        let remedy = match has_same_key_store(expected, actual) {
+        let remedy = match expected.key_store_url == actual.key_store_url {
             true => format!(
-                "Give this cluster a key store of its own. Only if that cluster has moved here or is retired, run \
+                "Give this cluster a key store of its own. Only if this is its own copy, or that cluster has moved here, run \
                  `wakedisk tenant adopt --from {}`",
                 expected.store_url
             ),

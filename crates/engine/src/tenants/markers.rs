@@ -17,7 +17,8 @@ use super::key_store::COMMAND_TIMEOUT;
 use super::main_objects::{read_main_object, update_main_object};
 use crate::error::{EngineError, Result};
 
-pub(super) const CONCURRENT_RECORD_COUNT: usize = 64;
+/// A command on all tenants takes up to five round trips for each, and should finish within the timeout of one request.
+pub(super) const CONCURRENT_RECORD_COUNT: usize = 256;
 
 pub(super) fn describe_absent_tenant(name: &TenantName) -> EngineError {
     EngineError::NotFound(format!("tenant {name} does not exist in the key store"))

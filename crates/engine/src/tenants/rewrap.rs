@@ -15,11 +15,8 @@ use wakedisk_format::{
 use super::admin::TenantAdmin;
 use super::binding::{BoundStores, Effect};
 use super::key_store::COMMAND_TIMEOUT;
-use super::markers::{describe_absent_tenant, require_record};
+use super::markers::{CONCURRENT_RECORD_COUNT, describe_absent_tenant, require_record};
 use crate::error::{EngineError, Result};
-
-/// A rewrap takes five round trips for each tenant, and must finish within the timeout of one request.
-const CONCURRENT_REWRAP_COUNT: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct RewrapReport {
@@ -124,7 +121,7 @@ impl TenantAdmin {
         let first_index = stores.generate_nonce().checked_rem(names.len() as u64);
         names.rotate_left(first_index.unwrap_or(0).strict_as());
         let rewraps = stream::iter(names).map(|name| stores.rewrap_tenant(name));
-        let (mut rewraps, mut rewrapped_count) = (rewraps.buffer_unordered(CONCURRENT_REWRAP_COUNT).boxed(), 0);
+        let (mut rewraps, mut rewrapped_count) = (rewraps.buffer_unordered(CONCURRENT_RECORD_COUNT).boxed(), 0);
         while let Some(is_changed) = rewraps.next().await {
             rewrapped_count += u64::from(is_changed?);
         }

@@ -189,3 +189,28 @@ async fn background_collection_deletes_expired_snapshots_but_not_their_forks() {
         cluster.assert_content(&format!("{name}-fork"), &image).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_change_of_labels_does_not_land_after_its_reversal() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let (slow, other) = (cluster.start_host().await, cluster.start_host().await);
+    other.create_filled_disk("disk", 1).await;
+    let build_changes = |value: Option<&str>| [("state".to_owned(), value.map(str::to_owned))].into();
+    let gate = slow.hold_requests(wakedisk_test_support::Method::Put, "heads/");
+    let reverse_change = async {
+        gate.wait_until_reached().await;
+        other.engine.update_labels(&name, build_changes(None)).await.unwrap();
+        gate.open();
+    };
+    let change = slow.engine.update_labels(&name, build_changes(Some("expired")));
+    let request = wakedisk_engine::RequestScope::run_request(None, async {
+        tokio::select! {
+            result = change => panic!("result={result:?}"),
+            () = gate.wait_until_reached() => {}
+        }
+    });
+    request.await;
+    reverse_change.await;
+    crate::fixture::sleep_seconds(60).await;
+    assert_eq!(other.engine.get_disk_info(&name).await.unwrap().details.labels, Labels::new());
+}

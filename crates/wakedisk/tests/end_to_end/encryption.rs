@@ -472,3 +472,33 @@ async fn restart_serves_plaintext_guests_and_the_api_before_any_read_of_a_silent
     wait_until_resumed(&fixture, &guests[1].0).await;
     assert_eq!(connect_client(&guests[1].0).await.read(0, data.len()).await.unwrap(), data);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_with_waiting_guests_survives_a_failing_master_key_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let (key_path, key) = (directory.path().join("key"), "c7".repeat(32));
+    fs::write(&key_path, &key).unwrap();
+    let store_cluster = Cluster::start(create_config(0)).await.unwrap();
+    let store = StoreConfig::External(store_cluster.store_access().clone());
+    let host_args = vec![
+        format!("--key-store={}", store_cluster.get_key_store_access().url),
+        format!("--master-key-command=/bin/cat {}", key_path.display()),
+    ];
+    let fixture = start_fixture(ClusterConfig { has_key_store: false, store, host_args, ..create_config(1) }).await;
+    let (host, data) = (fixture.get_host(0), generate_blocks(SECRET_MARKER, 1));
+    run_client(&fixture, 0, "tenant create acme");
+    let mut attachments = Vec::new();
+    for (name, flags) in [("plain", ""), ("secret", " --tenant acme")] {
+        run_client(&fixture, 0, &format!("create {name} --size 1G{flags}"));
+        let attachment = host.client().wake_disk(name, &Default::default()).await.unwrap();
+        connect_client(&attachment).await.write(0, data.clone()).await.unwrap();
+        attachments.push(attachment);
+    }
+    fs::remove_file(&key_path).unwrap();
+    host.restart().await.unwrap();
+    for attachment in &attachments {
+        wait_until_resumed(&fixture, attachment).await;
+        assert_eq!(connect_client(attachment).await.read(0, data.len()).await.unwrap(), data);
+        fs::write(&key_path, &key).unwrap();
+    }
+}

@@ -81,6 +81,7 @@ const REQUIRED_LOG_SERVER_EVENTS: &[&str] = &[
 
 const REQUIRED_TENANT_EVENTS: &[&str] = &[
     "fault.key_lost",
+    "fault.record_rolled_back",
     "fault.key_store_outage",
     "fault.tenant_disabled",
     "gc_moved_bytes",
