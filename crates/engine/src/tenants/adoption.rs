@@ -12,7 +12,7 @@ use super::binding::{BoundStores, Effect, format_key_store_address, format_store
 use super::catalog::TenantPage;
 use super::key_store::COMMAND_TIMEOUT;
 use super::main_objects::update_main_object;
-use super::markers::{CONCURRENT_RECORD_COUNT, add_key, describe_absent_tenant, parse_listed_key};
+use super::markers::{CONCURRENT_RECORD_COUNT, add_key, describe_absent_tenant};
 use crate::error::{EngineError, Result};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl BoundStores {
                 key_store = format_key_store_address(&self.addresses),
                 "this host has a copy of the key store, so tenants cannot be changed until `wakedisk tenant adopt`"
             );
-            self.verify_tenants(self.list_markers().await.iter().filter_map(parse_listed_key).collect()).await?;
+            self.verify_tenants(self.list_markers().await.into_keys().collect()).await?;
             self.edit_binding(|binding| binding.is_destination_complete |= *binding == suspended).await?;
         }
         Ok(())
@@ -116,7 +116,7 @@ impl TenantAdmin {
             // The copy may have changed since it was announced.
             stores.verify_tenants(self.list_all_tenants().await?.unreadable_names).await?;
         } else if suspended.is_none() {
-            stores.verify_tenants(stores.list_markers().await.iter().filter_map(parse_listed_key).collect()).await?;
+            stores.verify_tenants(stores.list_markers().await.into_keys().collect()).await?;
         }
         let replace_owner = |old: Option<KeyStoreOwner>| {
             let new = KeyStoreOwner { nonce: stores.generate_nonce(), ..own.clone() };

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
-use wakedisk_format::{KeyId, TENANTS_PREFIX, TenantMarker, TenantName, TenantRecord, TenantState, format_tenant_key};
+use wakedisk_format::{
+    KeyId, TENANTS_PREFIX, TenantMarker, TenantName, TenantRecord, TenantState, format_tenant_key, parse_tenant_key,
+};
 use wakedisk_store::{Class, ETag, MAX_KEYS_PER_REQUEST};
 
 use super::admin::TenantAdmin;
-use super::markers::{CONCURRENT_RECORD_COUNT, check_keys, parse_listed_key, resolve_state};
+use super::markers::{CONCURRENT_RECORD_COUNT, check_keys, resolve_state};
 use crate::error::{EngineError, Result};
 
 /// The ETags of a tenant's record and of its marker.
@@ -102,9 +104,15 @@ impl TenantAdmin {
         );
         let (mut names, mut last_names) = (BTreeMap::<_, TenantETags>::new(), Vec::new());
         for (index, page) in [records?, markers].into_iter().enumerate() {
-            last_names.extend(page.objects.iter().rev().find_map(parse_listed_key).filter(|_| page.is_truncated));
+            last_names.extend(
+                page.objects
+                    .iter()
+                    .rev()
+                    .find_map(|object| parse_tenant_key(&object.key))
+                    .filter(|_| page.is_truncated),
+            );
             for object in page.objects {
-                if let Some(name) = parse_listed_key(&object) {
+                if let Some(name) = parse_tenant_key(&object.key) {
                     names.entry(name).or_default()[index] = Some(object.etag);
                 }
             }

@@ -1,6 +1,6 @@
 //! A tenant's marker in the main bucket. It decides the tenant's state, and which keys its record must have.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use wakedisk_format::{
     KeyId, Marker, SecretKey, TENANTS_PREFIX, TenantMarker, TenantName, TenantRecord, TenantState, encode_object,
     format_tenant_key, parse_tenant_key,
 };
-use wakedisk_store::{Class, ListedObject};
+use wakedisk_store::Class;
 
 use super::binding::BoundStores;
 use super::key_store::COMMAND_TIMEOUT;
@@ -102,12 +102,6 @@ pub(super) fn find_key_index(keys: &[Arc<SecretKey>], id: KeyId) -> Option<u32> 
     keys.iter().position(|key| key.id() == id).map(StrictAs::strict_as)
 }
 
-/// MinIO lists an object whose name ends in `__XLDIR__` with a slash in place of that suffix.
-pub(super) fn parse_listed_key(object: &ListedObject) -> Option<TenantName> {
-    let restore_suffix = || parse_tenant_key(&format!("{}__XLDIR__", object.key.strip_suffix('/')?));
-    parse_tenant_key(&object.key).or_else(restore_suffix)
-}
-
 impl BoundStores {
     pub(super) async fn read_marker(&self, name: &TenantName) -> Result<Option<TenantMarker>> {
         read_main_object(&self.main_store, &format_tenant_key(name)).await
@@ -166,16 +160,25 @@ impl BoundStores {
         update_main_object(&self.main_store, &format_tenant_key(name), |old| ready(add_active_key(old))).await
     }
 
-    pub(super) async fn list_markers(&self) -> Vec<ListedObject> {
-        self.main_store.list_all(Class::Control.into(), TENANTS_PREFIX, None).await
+    /// Returns the name of each marker, with its size if the store lists that.
+    pub(super) async fn list_markers(&self) -> BTreeMap<TenantName, Option<u64>> {
+        let requester = Class::Control.into();
+        let (objects, directories) = futures::join!(
+            self.main_store.list_all(requester, TENANTS_PREFIX, None),
+            self.main_store.list_directories(requester, TENANTS_PREFIX, None, None)
+        );
+        // MinIO lists an object whose name ends in `__XLDIR__` as a directory without that suffix.
+        let restore_key = |directory: String| Some((format!("{}__XLDIR__", directory.strip_suffix('/')?), None));
+        let keys = objects.into_iter().map(|object| (object.key, Some(object.size)));
+        let keys = keys.chain(directories.into_iter().filter_map(restore_key));
+        keys.filter_map(|(key, size)| Some((parse_tenant_key(&key)?, size))).collect()
     }
 
     /// Records the keys of the tenants whose markers release 0.5.0 has written. Returns the first failure.
     pub(super) async fn upgrade_markers(&self) -> Result<()> {
         let empty_size = encode_object(TENANTS_PREFIX, &Marker).len() as u64;
-        let markers = self.list_markers().await;
-        let names =
-            BTreeSet::from_iter(markers.iter().filter(|marker| marker.size == empty_size).filter_map(parse_listed_key));
+        let mut markers = self.list_markers().await;
+        markers.retain(|_, size| size.is_none_or(|size| size == empty_size));
         let upgrade_marker = |name: TenantName| async move {
             self.verify_binding(COMMAND_TIMEOUT).await?;
             let marker = self.read_marker(&name).await?;
@@ -183,7 +186,7 @@ impl BoundStores {
             let keys = self.unwrap_current_keys(&name, marker.as_ref(), &record)?;
             self.record_active_key(&name, &record, &keys).await.map(drop)
         };
-        let upgrades = stream::iter(names).map(upgrade_marker).buffer_unordered(CONCURRENT_RECORD_COUNT);
+        let upgrades = stream::iter(markers.into_keys()).map(upgrade_marker).buffer_unordered(CONCURRENT_RECORD_COUNT);
         upgrades.boxed().collect::<Vec<_>>().await.into_iter().collect()
     }
 }

@@ -71,7 +71,11 @@ impl BoundStores {
                 result => result,
             },
             marker => {
-                let (record, is_changed) = self.rewrap_record(&name, marker.as_ref()).await?;
+                let (record, is_changed) = match self.rewrap_record(&name, marker.as_ref()).await {
+                    // It has neither a marker nor a record.
+                    Err(EngineError::NotFound(_)) => return Ok(false),
+                    result => result?,
+                };
                 // Rule `CheckMarkerAfterRewrap`: a rollback may have undone a rotation, and let the swap land.
                 let marker = self.read_marker(&name).await?;
                 if self.unwrap_current_keys(&name, marker.as_ref(), &record).is_err() {
@@ -109,7 +113,7 @@ impl TenantAdmin {
         begun.rewrap_id.get_or_insert_with(|| stores.generate_nonce());
         stores.swap_master_record(&previous, &begun).await?;
 
-        let (mut names, mut after) = (BTreeSet::new(), None);
+        let (mut names, mut after) = (BTreeSet::from_iter(stores.list_markers().await.into_keys()), None);
         loop {
             let (page, next_after) = self.list_names(after.as_ref()).await?;
             names.extend(page.into_keys());
