@@ -44,6 +44,6 @@ One run each, with 6,000 tenants, a store with 10 to 40 ms of latency and a load
 
 | | 0.5.0 | Now |
 |---|---|---|
-| `rewrap`, with 64 and 256 tenants at a time | 22 s | REWRAP |
-| The first start on a copy of the key store | | START |
-| `adopt` after that | | ADOPT |
+| `rewrap`, with 64 and 256 tenants at a time | 22 s | 5.0 s |
+| The first start on a copy of the key store | | 3.3 s |
+| `adopt` after that | | 3.4 s |

@@ -6,7 +6,8 @@ master key.
 **Cause.** A record alone made a tenant usable, and listings dropped keys that did not parse.
 
 **Fix.** A creation writes a pending marker first, and finishes it after it has checked the master key. A pending tenant takes no disk, and
-a rewrap makes its creation check again. New names cannot have the suffixes that stores omit, and MinIO's form of `__XLDIR__` is parsed.
+a rewrap makes its creation check again. New names cannot have the suffixes that stores omit, and a rewrap or a move finds
+an existing `__XLDIR__` among the markers' directories. `tenant list` still omits it on MinIO.
 
 **Cost.** One more PUT for a creation.
 

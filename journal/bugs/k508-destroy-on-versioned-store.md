@@ -10,3 +10,4 @@ alone is no proof, since a store can send one without keeping versions. Versions
 **Cost.** One PUT and one DELETE for each `destroy`.
 
 **Test.** `destroy_refuses_a_versioned_key_store`. It failed with the check disabled.
+On MinIO, `destroy` succeeded before versioning was enabled, and was refused afterwards.

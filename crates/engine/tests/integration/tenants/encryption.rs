@@ -88,10 +88,15 @@ async fn forks_of_a_shared_base_share_its_packs_and_cache_entries() {
     let requests = host.record_requests();
     for name in ["first", "second"] {
         host.fork_for_tenant(name, "base", Some(name)).await.unwrap();
+    }
+    assert_eq!(cluster.get_pack_bytes(), pack_bytes);
+    for name in ["first", "second"] {
         base.assert_equal(&*host.wake_disk(name).await).await;
     }
     assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Get && key.starts_with("packs/")));
-    assert_eq!((cluster.get_pack_bytes(), host.get_metric("cache_bytes")), (pack_bytes, cache_bytes));
+    assert_eq!(host.get_metric("cache_bytes"), cache_bytes);
+    // An awake fork may have stored its access history, which is smaller than a compressed block.
+    assert!(cluster.get_pack_bytes() - pack_bytes < BLOCK_SIZE as u64 / 4);
 
     let image = host.update_disk("first", &base, 0..8).await;
     for tenant in ["second", "images"] {
