@@ -14,8 +14,8 @@ The notification channel is kept only once it is known to be a socket. Notificat
 | A thread for each connection | It would allow any memory file, but replaces the executor that the flush latency depends on |
 | Allowing local filesystems | `fstatfs` calls a FUSE server, and a local filesystem can be on a device that hangs |
 
-**Not covered.** The kernel closes descriptors that arrive unasked on any Unix socket in the receiving thread, and a TCP socket with `SO_LINGER` can delay that. This was read, not tried.
+Descriptors that arrive unasked were left out, and became [K795](k795-lingering-sockets-stall-guests.md).
 
-**Cost.** A VMM with memory in a file on a disk is refused, unless an upgrade has handed it over.
+**Cost.** A notification takes 1.0 µs of CPU time instead of 0.4, in a loop of 300,000 on a busy machine. A VMM with memory in a file on a disk is refused, unless an upgrade has handed it over.
 
 **Tests.** `full_blocking_call_descriptor_stalls_no_thread` and `refuses_descriptors_whose_use_could_wait_for_another_process`. Both were seen to fail without the fix.

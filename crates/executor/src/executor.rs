@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::{self, Thread};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
 use az::SaturatingAs;
@@ -18,6 +18,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::event_loop::{EventLoop, Unparker};
 use tokio::runtime::{Builder, Handle};
 
+use crate::interruption::{install_handler, interrupt_thread};
 use crate::polling::BusyPolling;
 
 /// Another thread is woken once each running one has more work than this ahead of it.
@@ -26,6 +27,8 @@ const MAX_BACKLOG: Duration = Duration::from_micros(150);
 const EVENT_INTERVAL: Duration = Duration::from_micros(200);
 /// A thread that is blocked or preempted delays the other tasks by at most twice this.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread is interrupted whenever one poll of a task has taken this long.
+const INTERRUPTION_INTERVAL: Duration = Duration::from_millis(5);
 /// The watchdog sleeps after this many intervals without a task.
 const MAX_IDLE_INTERVAL_COUNT: u32 = 4;
 /// The limit on the tasks from `tokio::spawn` that run in one turn of the event loop.
@@ -86,6 +89,8 @@ struct State {
     idle_threads: Vec<Thread>,
     /// Counts the tasks that were taken from `queue`.
     poll_count: u64,
+    /// For each thread that polls a task, when it began or was last interrupted.
+    poll_start_times: Vec<Option<Instant>>,
     is_watchdog_asleep: bool,
     is_polling_enabled: bool,
 }
@@ -141,15 +146,19 @@ impl Executor {
             running_count: thread_count.saturating_as(),
             idle_threads: Vec::with_capacity(thread_count),
             poll_count: 0,
+            poll_start_times: vec![None; thread_count],
             is_watchdog_asleep: false,
             is_polling_enabled: false,
         };
         let executor: &Self =
             Box::leak(Box::new(Self { state: Mutex::new(state), has_activity: Condvar::new(), runtime, unparker }));
-        for _ in 0..thread_count {
-            thread::Builder::new().name(thread_name.into()).spawn(|| executor.run_worker())?;
-        }
-        thread::Builder::new().name(format!("{thread_name}-watchdog")).spawn(|| executor.run_watchdog())?;
+        install_handler()?;
+        let start_worker =
+            |index| thread::Builder::new().name(thread_name.into()).spawn(move || executor.run_worker(index));
+        let workers: Vec<JoinHandle<()>> = (0..thread_count).map(start_worker).collect::<io::Result<_>>()?;
+        thread::Builder::new()
+            .name(format!("{thread_name}-watchdog"))
+            .spawn(move || executor.run_watchdog(&workers))?;
         Ok(executor)
     }
 
@@ -182,7 +191,7 @@ impl Executor {
         }
     }
 
-    fn run_worker(&'static self) -> ! {
+    fn run_worker(&'static self, thread_index: usize) {
         let (_context, mut state) = (self.enter(), self.state.lock());
         let mut now = Instant::now();
         loop {
@@ -191,7 +200,9 @@ impl Executor {
                 MutexGuard::unlocked(&mut state, || queue_events(&mut source.event_loop, Some(Duration::ZERO)));
                 now = state.return_event_source(source);
             } else if let Some((runnable, cost)) = state.queue.pop_front() {
+                state.poll_start_times[thread_index] = Some(now);
                 now = self.run_task(&mut state, runnable, cost, now);
+                state.poll_start_times[thread_index] = None;
             } else if let Some(mut source) = state.event_source.take() {
                 self.wait_for_task(&mut state, &mut source, now);
                 now = state.return_event_source(source);
@@ -245,11 +256,18 @@ impl Executor {
     }
 
     /// Wakes another thread if the running ones have neither started a task nor looked for events for a whole interval.
-    fn run_watchdog(&self) -> ! {
+    fn run_watchdog(&self, workers: &[JoinHandle<()>]) -> ! {
         let (mut state, mut idle_count) = (self.state.lock(), 0);
         loop {
             let poll_count = state.poll_count;
             MutexGuard::unlocked(&mut state, || thread::sleep(WATCHDOG_INTERVAL));
+            let now = Instant::now();
+            for (start_time, worker) in state.poll_start_times.iter_mut().zip(workers) {
+                if start_time.is_some_and(|time| now - time > INTERRUPTION_INTERVAL) {
+                    *start_time = Some(now);
+                    interrupt_thread(worker);
+                }
+            }
             idle_count = if state.poll_count == poll_count { idle_count + 1 } else { 0 };
             if idle_count > 0 && state.running_count > 0 {
                 idle_count = 0;

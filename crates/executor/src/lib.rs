@@ -1,6 +1,7 @@
 //! The scheduler of guests' tasks, and the busy polling that it shares with log servers. See `journal/guest-executor.md`.
 
 mod executor;
+mod interruption;
 mod polling;
 mod spawner;
 

@@ -110,3 +110,20 @@ fn uses_all_threads_for_new_tasks_and_survives_their_panics() {
     }
     (0..THREAD_COUNT).for_each(|_| _ = receiver.recv_timeout(TIMEOUT).unwrap());
 }
+
+#[test]
+fn close_of_a_lingering_socket_does_not_keep_its_thread() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_, spawner) = start_executor(1);
+    let (sender, receiver) = mpsc::channel();
+    spawner.spawn_task(async move {
+        let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        #[expect(deprecated, reason = "the close must block")]
+        stream.set_linger(Some(TIMEOUT * 2)).unwrap();
+        let mut stream = stream.into_std().unwrap();
+        while stream.write(&[0; 1 << 16]).is_ok() {}
+        drop(stream);
+        sender.send(()).unwrap();
+    });
+    receiver.recv_timeout(TIMEOUT).unwrap();
+}

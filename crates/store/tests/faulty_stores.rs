@@ -394,3 +394,10 @@ async fn page_that_starts_in_a_subdirectory_takes_one_request() {
         assert_eq!(LIST_COUNT.load(Relaxed), 1, "prefix={prefix}");
     }
 }
+
+#[tokio::test]
+async fn rejected_deletes_fail_the_probe_only_without_guests() {
+    let backend = create_backend(&start_proxy(|request| has_query(request, "delete").then_some(DENIAL)).await);
+    assert!(probe_store(&backend, &SystemEnvironment::new()).await.is_err());
+    wakedisk_store::probe_store_for_guests(&backend, &SystemEnvironment::new()).await.unwrap();
+}

@@ -67,6 +67,7 @@ impl Notifier {
     }
 
     fn discard_completions(&self) -> io::Result<()> {
-        self.0.get_events(0, &mut [IoEvent::default(); EVENT_COUNT as usize], None).map(drop)
+        let result = self.0.get_events(0, &mut [IoEvent::default(); EVENT_COUNT as usize], None).map(drop);
+        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
     }
 }

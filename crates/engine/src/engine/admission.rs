@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wakedisk_format::{ClusterId, LogDescriptor, LogState};
-use wakedisk_store::{Capabilities, Class, probe_store};
+use wakedisk_store::{Capabilities, Class, probe_store, probe_store_for_guests};
 
 use super::{Dependencies, Engine};
 use crate::bucket::{DescriptorStore, FormatGate, FormatStage, StoredDescriptor, read_or_create_cluster_id};
@@ -31,8 +31,13 @@ impl Engine {
 
 /// Every start checks the store, which also configures its client. A host with guests waits for the end of an outage.
 pub(super) async fn check_store(start_kind: StartKind, dependencies: &Dependencies) -> Result<Capabilities> {
+    let (backend, environment) = (&*dependencies.backend, &*dependencies.environment);
     loop {
-        match probe_store(&*dependencies.backend, &*dependencies.environment).await {
+        let result = match start_kind {
+            StartKind::Restart => probe_store_for_guests(backend, environment).await,
+            _ => probe_store(backend, environment).await,
+        };
+        match result {
             Err(error) if error.is_outage() && start_kind != StartKind::WithoutGuests => {
                 tracing::warn!(%error, "the start waits for the store");
             }

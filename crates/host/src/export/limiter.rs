@@ -9,12 +9,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use wakedisk_api::Limits;
+use wakedisk_block::{BlockError, MAX_PAYLOAD_SIZE};
 use wakedisk_store::SaturatingDuration;
 
 /// An idle disk may use this much time's worth of its limits at once.
 const BURST_DURATION: Duration = Duration::from_millis(100);
 
-/// Delays requests; it never fails one. Without limits, a request costs one atomic load.
+/// Only a bypass can put a horizon this far beyond the time of the largest request.
+const MAX_DEBT_DURATION: Duration = Duration::from_secs(5);
+
+/// Delays requests. Without limits, a request costs one atomic load.
 ///
 /// A request is charged when it starts, so one that is cancelled while it waits delays no other.
 pub struct Limiter {
@@ -46,6 +50,11 @@ struct State {
     bandwidth_horizon: Instant,
     /// When the limits would have admitted the requests of the latest temporary bypass.
     next_bypass_at: Instant,
+    /// Until then, the parents pay for the bypasses of other attachments, and have admitted no request of this one.
+    inherited_debt_end: Instant,
+    has_admitted_request: bool,
+    /// The delayed requests fail instead of starting.
+    is_closed: bool,
     /// The limiters that this one shares with other disks. Each request passes them too.
     parents: Arc<[Arc<Limiter>]>,
 }
@@ -53,11 +62,27 @@ struct State {
 impl State {
     fn new(limits: Limits) -> Self {
         let now = Instant::now();
-        Self { limits, iops_horizon: now, bandwidth_horizon: now, next_bypass_at: now, parents: Arc::default() }
+        Self {
+            limits,
+            iops_horizon: now,
+            bandwidth_horizon: now,
+            next_bypass_at: now,
+            inherited_debt_end: now,
+            has_admitted_request: false,
+            is_closed: false,
+            parents: Arc::default(),
+        }
     }
 
     fn get_horizon(&self) -> Instant {
         self.iops_horizon.max(self.bandwidth_horizon)
+    }
+
+    /// Returns when this limiter will owe no more than requests that it has admitted can cause.
+    fn get_excess_debt_end(&self, now: Instant) -> Instant {
+        let mut limit = State::new(self.limits);
+        limit.charge_request(now + MAX_DEBT_DURATION, MAX_PAYLOAD_SIZE);
+        now + self.get_horizon().saturating_duration_since(limit.get_horizon())
     }
 
     /// Keeps the requests and bytes that the horizons stand for.
@@ -82,6 +107,7 @@ impl State {
                 *horizon = now.max(*horizon) + Duration::saturating_from_secs_f64(amount as f64 / rate.get() as f64);
             }
         };
+        self.has_admitted_request = true;
         advance_horizon(&mut self.iops_horizon, 1, self.limits.iops);
         advance_horizon(&mut self.bandwidth_horizon, byte_count, self.limits.bandwidth);
     }
@@ -114,6 +140,12 @@ impl Limiter {
     pub fn set_parents(&self, parents: Arc<[Arc<Limiter>]>) {
         let mut state = self.state.lock();
         if !state.parents.iter().map(Arc::as_ptr).eq(parents.iter().map(Arc::as_ptr)) {
+            if !state.has_admitted_request {
+                let now = Instant::now();
+                let debt_ends = parents.iter().map(|parent| parent.state.lock().get_excess_debt_end(now));
+                state.inherited_debt_end = debt_ends.fold(now, Instant::max);
+                state.next_bypass_at = state.inherited_debt_end;
+            }
             state.parents = parents;
             self.publish_change(&state);
         }
@@ -139,6 +171,13 @@ impl Limiter {
             self.bypass_permanently();
             BypassGuard(self)
         })
+    }
+
+    /// Precedes the last bypass of an attachment that ends. If that began while its account was paying for the bypasses
+    /// of others, its requests fail, or repeated sleeps would lift the quota. It has then completed none.
+    pub fn end_attachment(&self) {
+        let mut state = self.state.lock();
+        state.is_closed |= !state.has_admitted_request && Instant::now() < state.inherited_debt_end;
     }
 
     pub fn bypass_permanently(&self) {
@@ -171,9 +210,9 @@ impl Limiter {
     }
 
     /// Waits until a request of `byte_count` bytes may start. Returns whether it had to wait.
-    pub async fn acquire(&self, byte_count: usize) -> bool {
+    pub async fn acquire(&self, byte_count: usize) -> Result<bool, BlockError> {
         if !self.is_limited() {
-            return false;
+            return Ok(false);
         }
         // Holding the queue lets only one request of each disk wait for a parent, so the disks share that equally.
         let (_queue_guard, mut has_waited) = self.wait_for_turn().await;
@@ -184,12 +223,17 @@ impl Limiter {
                 turn = parent.wait_for_turn() => Some(turn),
                 () = self.wait_for_bypass() => None,
             };
+            if self.state.lock().is_closed {
+                return Err(BlockError::Closed(
+                    "the disk went to sleep while its account exceeded its quota".to_owned(),
+                ));
+            }
             has_waited |= turn.as_ref().is_none_or(|(_, has_waited)| *has_waited);
             // A bypassed request counts too, or repeated sleeps would lift a quota.
             parent.charge_request(byte_count);
         }
         self.state.lock().charge_request(Instant::now(), byte_count);
-        has_waited
+        Ok(has_waited)
     }
 
     fn is_bypassed(&self) -> bool {
@@ -235,7 +279,7 @@ pub fn cap_limits(limits: Limits, ceiling: Limits) -> Limits {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use futures::future::try_join_all;
 
     use super::*;
 
@@ -245,7 +289,7 @@ mod tests {
 
     async fn measure_milliseconds(limiter: &Limiter, request_count: usize, byte_count: usize) -> u128 {
         let start = Instant::now();
-        join_all((0..request_count).map(|_| limiter.acquire(byte_count))).await;
+        try_join_all((0..request_count).map(|_| limiter.acquire(byte_count))).await.unwrap();
         start.elapsed().as_millis()
     }
 
@@ -305,6 +349,22 @@ mod tests {
         disks[0].bypass_permanently();
         assert_eq!(measure_milliseconds(&disks[0], 100, 0).await, 0);
         assert_eq!(measure_milliseconds(&disks[1], 1, 0).await, 1010);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_sleeps_do_not_lift_a_quota() {
+        let parent = Arc::new(create_limiter(0, 1 << 20));
+        let wake_and_sleep = async || {
+            let limiter = create_limiter(0, 0);
+            limiter.set_parents([parent.clone()].into());
+            drop(limiter.begin_bypass());
+            limiter.end_attachment();
+            limiter.bypass_permanently();
+            try_join_all((0..16).map(|_| limiter.acquire(4 << 20))).await.is_ok()
+        };
+        assert_eq!([wake_and_sleep().await, wake_and_sleep().await], [true, false]);
+        tokio::time::sleep(Duration::from_secs(64)).await;
+        assert!(wake_and_sleep().await);
     }
 
     #[tokio::test(start_paused = true)]

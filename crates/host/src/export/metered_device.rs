@@ -86,7 +86,7 @@ impl MeteredDevice {
         start_request: impl FnOnce() -> F,
     ) -> Result<T, BlockError> {
         let _guard = if self.limiter.is_limited() { Some(self.request_lock.read().await) } else { None };
-        if self.limiter.acquire(byte_count).await {
+        if self.limiter.acquire(byte_count).await? {
             self.counters.add(GuestCounter::ThrottledRequests, 1);
         }
         start_request().await.inspect_err(|_| self.counters.add(GuestCounter::FailedRequests, 1))

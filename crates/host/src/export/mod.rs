@@ -121,6 +121,7 @@ impl Export {
 
     /// Removes the socket and completes the requests in flight. Afterwards the guest cannot change the disk.
     pub async fn close(&self) {
+        self.device.limiter.end_attachment();
         self.begin_draining(Phase::Closing);
         self.socket.clone().close().await;
     }

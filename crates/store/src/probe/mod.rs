@@ -139,28 +139,56 @@ pub async fn probe_store(
     backend: &dyn Backend,
     environment: &(dyn Environment + 'static),
 ) -> Result<Capabilities, ProbeError> {
+    repeat_check(backend, environment, true).await
+}
+
+/// Like [`probe_store`], but accepts a store that fails deletes, as a running host does.
+pub async fn probe_store_for_guests(
+    backend: &dyn Backend,
+    environment: &(dyn Environment + 'static),
+) -> Result<Capabilities, ProbeError> {
+    repeat_check(backend, environment, false).await
+}
+
+async fn repeat_check(
+    backend: &dyn Backend,
+    environment: &(dyn Environment + 'static),
+    is_deletion_required: bool,
+) -> Result<Capabilities, ProbeError> {
     for _ in 1..UNPROVEN_RACE_CHECK_COUNT {
-        match run_check(backend, environment).await {
+        match run_check(backend, environment, is_deletion_required).await {
             Err(ProbeError::ConditionNotAtomic { is_proven: false, .. }) => {}
             result => return result,
         }
     }
-    run_check(backend, environment).await
+    run_check(backend, environment, is_deletion_required).await
 }
 
 async fn run_check(
     backend: &dyn Backend,
     environment: &(dyn Environment + 'static),
+    is_deletion_required: bool,
 ) -> Result<Capabilities, ProbeError> {
     let probe = Probe { backend, prefix: format!("{PROBE_PREFIX}{:032x}/", environment.generate_id::<u128>()) };
     // A store that fails deletes would keep the keys of every attempt.
-    let deleted_keys = [ABSENT_KEY];
-    futures::try_join!(probe.delete_keys(&deleted_keys), probe.prime_cache().map(Ok))?;
+    let try_deletion = async {
+        match probe.delete_keys(&[ABSENT_KEY]).await {
+            Err(error) if !is_deletion_required => {
+                tracing::warn!(%error, "the object store fails deletes");
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    };
+    let (is_deletion_possible, ()) = futures::try_join!(try_deletion, probe.prime_cache().map(Ok))?;
     let result = match probe.check_writes_and_reads().await {
         Err(error @ ProbeError::Request { error: StoreError::Unavailable(_), .. }) => return Err(error),
         result => result,
     };
-    let deletion_result = probe.check_deletion(result.is_ok()).await;
+    let deletion_result = match is_deletion_possible {
+        true => probe.check_deletion(result.is_ok()).await,
+        false => probe.check_overwrite().await,
+    };
     let capabilities = match (result, deletion_result) {
         // The store answered before and after, so no outage explains that every attempt of one request lacked its proof.
         (Err(ProbeError::Request { check, error: StoreError::Unproven(mismatch) }), Ok(())) => {

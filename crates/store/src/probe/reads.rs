@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::retry::{TIMEOUT, send_with_retries};
 use super::writes::Version;
 use super::{ABSENT_KEY, LISTED_KEYS, Probe, ProbeError, READ_KEY, SWAPPED_KEY, compare_response};
-use crate::{ETag, StoreError};
+use crate::{ETag, PutCondition, StoreError};
 
 const LIST_CHECK: &str = "LIST, which must return all keys in byte order";
 const PAGE_SIZE: usize = 2;
@@ -38,6 +38,12 @@ impl Probe<'_> {
     /// Reads `SWAPPED_KEY` before it exists, so that a store which caches that result fails [`Self::check_reads`].
     pub(super) async fn prime_cache(&self) {
         drop(timeout(TIMEOUT, self.backend.get(&self.get_full_key(SWAPPED_KEY), None)).await);
+    }
+
+    /// Replaces `SWAPPED_KEY`, which has been read and may be cached, and reads it again.
+    pub(super) async fn check_overwrite(&self) -> Result<(), ProbeError> {
+        let version = self.write_object(SWAPPED_KEY, PutCondition::None).await?;
+        self.check_read(SWAPPED_KEY, None, Ok(&version)).await
     }
 
     async fn check_read(
