@@ -52,14 +52,24 @@ class Deployment(Cluster):
         return super().start_store(name, *arguments, "--write-rate=0", "--read-rate=0", port=port)
 
     def start_host(
-        self, name: str, store: Server, *arguments: str, port: int = 0, has_key_store: bool = False
+        self,
+        name: str,
+        store: Server,
+        *arguments: str,
+        port: int = 0,
+        has_key_store: bool = False,
+        binary: Path | None = None,
     ) -> Server:
         environment = self.create_host_environment(name, store) | {"WAKEDISK_TOKEN_FILE": str(self.token_path)}
         del environment["WAKEDISK_TOKEN"]
         if has_key_store:
             environment["WAKEDISK_KEY_STORE"] = f"s3://{KEY_BUCKET}/test"
             environment["WAKEDISK_MASTER_KEY_FILE"] = str(self.master_key_path)
-        return self.start_server(name, ["host", *arguments], environment, port)
+        default_binary, self.binary = self.binary, binary or self.binary
+        try:
+            return self.start_server(name, ["host", *arguments], environment, port)
+        finally:
+            self.binary = default_binary
 
     def start_target_host(
         self, name: str, store: Server, sources: list[Server], *arguments: str, interval: str = "1h", **options: Any
@@ -80,6 +90,20 @@ class TenantCluster(Deployment):
 
     def start_tenant_host(self, name: str, *arguments: str) -> Server:
         return self.start_host(name, self.store, *arguments, has_key_store=True)
+
+
+def format_key_flags(
+    deployment: Deployment, bucket: str = KEY_BUCKET, master_key_path: Path | None = None
+) -> list[str]:
+    return [f"--key-store=s3://{bucket}/test", f"--master-key-file={master_key_path or deployment.master_key_path}"]
+
+
+def copy_bucket(store: Server, source: str, destination: str) -> None:
+    store.send_request("POST", f"/_control/buckets/{source}/copy/{destination}")
+
+
+def empty_bucket(store: Server, bucket: str) -> None:
+    store.send_request("DELETE", f"/_control/buckets/{bucket}/objects")
 
 
 def write_disk(host: Server, name: str, offset: int, data: bytes) -> None:

@@ -12,15 +12,19 @@ import socket
 import subprocess
 import time
 
-from harness import BINARY, PROJECT_DIRECTORY, Cluster, run_reproduction, skip_reproduction, wait_until
+from harness import (
+    BINARY,
+    Cluster,
+    find_release_binary,
+    run_reproduction,
+    wait_until,
+)
 from linux_guest import GUEST_DIRECTORY
 
-OLD_BINARY = PROJECT_DIRECTORY / "target/releases/843c511dee75c82b86080a983b5e5939cb3ba249/wakedisk"
+OLD_BINARY = find_release_binary("0.4.0")
 
 
 def find_bug(is_control: bool) -> tuple[bool, str]:
-    if not OLD_BINARY.exists():
-        skip_reproduction("requires the binary of `scripts/build-previous-release.sh 0.4.0`")
     with Cluster() as cluster, socket.socket(socket.AF_UNIX) as monitor:
         store = cluster.start_store("store", "--latency=2ms")
         # A bucket that 0.4.0 has created is not finalized.
