@@ -124,6 +124,13 @@ def create_written_disk(host: Server, name: str, *create_flags: str) -> bytes:
     return data
 
 
+def export_disk(deployment: Deployment, host: Server, source: str) -> bytes:
+    """Returns the content of `source`, which is DISK or DISK@SNAPSHOT."""
+    path = deployment.directory / f"export-{os.urandom(6).hex()}"
+    host.run_command("export", source, path)
+    return path.read_bytes()
+
+
 def check_block(host: Server, name: str, expected: bytes, offset: int = 0) -> str:
     """Wakes and sleeps `name`. Returns "intact" if it has `expected` at `offset`, or else describes the failure."""
     try:

@@ -1,8 +1,8 @@
-"""K610: a few chains of short-lived forks stop a host's GC: purged data accumulates, and unrelated purges wait ever longer.
+"""K610: a few chains of short-lived forks give GC more work than it does, so purged data accumulates.
 
 Eight disks of 4 MiB are each replaced by their own fork every 2 s: fork and wake, purge the parent, write 256 KiB, sleep.
 That is 4 purges per second with default settings and the standard store. After 120 s an unrelated disk is purged, and the
-script waits 45 s for its pack to go. With --control, each new disk is a fork of a fixed snapshot, at the same rate.
+script waits 45 s for its pack to go. The bucket must then have at most three times the live data. With --control, each new disk is a fork of a fixed snapshot, at the same rate.
 """
 
 # requires: seconds=180
@@ -78,12 +78,15 @@ def find_bug(is_control: bool) -> tuple[bool, str]:
             purge_time = time.monotonic()
             is_freed = poll_until(lambda: not list_objects(store, unrelated_key), PURGE_TIMEOUT, 1)
             observation = f"{time.monotonic() - purge_time:.0f} s; {describe_state(host, store)}"
+            stored_bytes = sum(list_objects(store, "packs/").values())
         finally:
             is_stopped.set()
         for chain in chains:
             chain.result()
         if is_freed:
-            return False, f"the unrelated disk's pack was deleted after {observation}"
+            return stored_bytes > 3 * (
+                CHAIN_COUNT + 1
+            ) * DISK_SIZE, f"the unrelated disk's pack was deleted after {observation}"
         return True, f"the unrelated disk's pack remains after {observation}"
 
 
