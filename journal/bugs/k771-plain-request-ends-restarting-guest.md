@@ -14,3 +14,4 @@ A restore or delete also refuses a quiesced disk until it has slept. See [the de
 
 **Tests.** `former_holders::only_discard_unflushed_lets_a_wake_restore_or_delete_end_the_guest_of_a_silent_holder`, and
 `quiesced_disk_of_a_silent_holder_wakes_but_needs_a_sleep_before_a_restore_or_delete`.
+Both were seen to fail with the fix disabled.

@@ -12,3 +12,4 @@
 
 **Tests.** `details::wrong_wall_clock_does_not_shorten_the_lifetime_of_a_snapshot`, and
 `due_snapshot_without_a_time_on_the_clock_expires_a_lifetime_later_despite_restarts`.
+Both were seen to fail with the fix disabled.

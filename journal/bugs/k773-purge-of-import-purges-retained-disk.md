@@ -11,3 +11,4 @@
 **Cost.** None. A retained disk behind a failed import needs `--id`.
 
 **Test.** `undelete::purge_of_an_import_keeps_the_deleted_disks_of_its_name`, which replaces the test of the old rule.
+It was seen to fail with the fix disabled.

@@ -11,3 +11,4 @@
 **Cost.** None; a failing search reads fewer heads.
 
 **Test.** `undelete::undelete_by_name_never_returns_a_disk_older_than_the_last_deleted_one`.
+It was seen to fail with the fix disabled.

@@ -13,3 +13,4 @@ it is. `--force` passes, unless the key is what is missing. Restore and delete r
 
 **Tests.** `sleeps::wake_fails_with_the_cause_of_a_postponed_resumption_and_then_returns_its_attachment`, and for deletions
 `encryption::guests_that_wait_for_their_key_block_neither_a_purge_nor_a_drain`.
+The first was seen to fail with the fix disabled.

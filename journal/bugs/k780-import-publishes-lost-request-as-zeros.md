@@ -12,3 +12,4 @@ It stays optional, since programs that were written for 0.5.0 do not send it. It
 **Cost.** No request. One map entry for each data request, up to 524,288.
 
 **Test.** `transfer_limits::import_does_not_finish_without_every_data_request`.
+It was seen to fail with the fix disabled.

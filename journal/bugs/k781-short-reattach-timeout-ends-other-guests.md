@@ -13,3 +13,4 @@
 **Cost.** One GET for each examination of an interrupted disk that has work, once the collector's own timeout has passed.
 
 **Test.** `collection::collector_with_a_short_reattach_timeout_waits_for_that_of_the_holder`.
+It was seen to fail with the fix disabled.
