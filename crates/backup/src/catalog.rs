@@ -137,14 +137,18 @@ impl Catalog {
         }
     }
 
-    pub(crate) async fn has_marker(&self, key: &BackupKey) -> bool {
-        self.store.get(CLASS.into(), &key.format_marker_key(), None).await.is_some()
+    pub(crate) async fn has_object(&self, key: &str) -> bool {
+        self.store.get(CLASS.into(), key, None).await.is_some()
+    }
+
+    pub(crate) async fn create_marker(&self, key: &BackupKey) {
+        let marker_key = key.format_marker_key();
+        self.store.create(CLASS.into(), &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
     }
 
     pub(crate) async fn write_record(&self, key: &BackupKey, stored: &mut Stored<BackupRecord>) -> Result<()> {
         if stored.etag.is_none() {
-            let marker_key = key.format_marker_key();
-            self.store.create(CLASS.into(), &marker_key, vec![encode_object(&marker_key, &Marker)]).await;
+            self.create_marker(key).await;
         }
         self.write_object(&key.format_record_key(), stored).await
     }

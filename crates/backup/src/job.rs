@@ -81,7 +81,7 @@ impl<'a> Job<'a> {
         };
         let ((source, mut settings), (record, is_rebuilt)) =
             futures::try_join!(select_source, worker.catalog.load_record(&worker.engine, key))?;
-        settings.retention = settings.retention.merge_with(&worker.retention);
+        settings.retention = settings.get_effective_retention(&worker.retention);
         let (saved_record, replica_snapshots) = (record.value.clone(), BTreeSet::new());
         let deadline = Instant::now() + duration;
         let mut job = Self {

@@ -7,18 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wakedisk_api::{ApiError, BackupPass, BackupProblem, BackupReport, Disk, DiskPage, ErrorKind, ListQuery};
+use wakedisk_api::{ApiError, BackupPass, BackupProblem, BackupReport, Disk, DiskPage};
 use wakedisk_engine::DiskName;
 use wakedisk_format::{BackupKey, is_replica_name};
 
 use self::rounds::{JobRunner, Work};
 use crate::clock::RunningClock;
-use crate::dispatch::{Dispatcher, retry_transient_errors};
+use crate::dispatch::Dispatcher;
 use crate::error::{BackupError, Result};
 use crate::record::compute_fingerprint;
-use crate::replicas::stream_replicas;
 use crate::settings::StoredSettings;
-use crate::source::Survey;
+use crate::source::{Survey, parse_key};
 use crate::summary::{Summaries, Summary};
 use crate::tenants::{TenantFollower, TenantStatus};
 use crate::worker::Worker;
@@ -29,11 +28,19 @@ const MAX_WARNING_COUNT: usize = 100;
 const TENANTS_PROBLEM_NAME: &str = "(tenants)";
 const SOURCE_PROBLEM_NAME: &str = "(source)";
 
-/// What the target needs, besides a record, to restore a disk.
-struct Inventory {
-    /// The `snapshots_version` of each replica.
-    replica_versions: BTreeMap<DiskName, u64>,
-    tenant_statuses: BTreeMap<String, TenantStatus>,
+type TenantStatuses = BTreeMap<String, TenantStatus>;
+
+/// What is known of the time up to which a backup has every write.
+#[derive(Clone, Copy)]
+struct Coverage {
+    /// A lower bound, whatever earlier passes found. Zero if there is none.
+    min_time: u64,
+    /// The previous pass has either made the disk current, or reported it as behind.
+    is_in_previous_pass: bool,
+}
+
+impl Coverage {
+    const PREVIOUS_PASS: Self = Self { min_time: 0, is_in_previous_pass: true };
 }
 
 pub(crate) struct Pass<'a> {
@@ -47,14 +54,17 @@ pub(crate) struct Pass<'a> {
     pub deadline: Option<Instant>,
     pub previous: Option<BackupPass>,
     pub summaries: &'a Summaries,
+    /// The `snapshots_version` of each replica.
+    pub replica_versions: &'a BTreeMap<DiskName, u64>,
     pub report: &'a Mutex<BackupReport>,
 }
 
 impl Pass<'_> {
-    /// Fails if the source or the replicas cannot be listed.
+    /// Fails if the source cannot be listed.
     pub async fn run(&self) -> Result<()> {
+        self.check_unidentified_source().await?;
         if let Some(error) = self.survey.find_mismatch() {
-            self.add_problem(SOURCE_PROBLEM_NAME, 0, error.message.clone());
+            self.add_problem(SOURCE_PROBLEM_NAME, Coverage::PREVIOUS_PASS, error.message.clone());
         }
         if !self.worker.retention.covers_retention(&self.settings.retention) {
             self.add_warning(format!(
@@ -62,7 +72,7 @@ impl Pass<'_> {
                 self.settings.retention, self.worker.host_name
             ));
         }
-        let (inventory, runner) = (&Box::pin(self.load_inventory()).await?, &JobRunner::new(self).await);
+        let (tenant_statuses, runner) = (&Box::pin(self.follow_tenants()).await, &JobRunner::new(self).await);
         let unlisted = Mutex::new(self.summaries.by_key.keys().collect::<BTreeSet<_>>());
         let damaged_names = Mutex::new(BTreeSet::new());
         let pages = stream::try_unfold(Some(None), |cursor: Option<Option<String>>| async {
@@ -73,7 +83,7 @@ impl Pass<'_> {
             for disk in page.disks.iter().filter(|disk| !is_replica_name(&disk.name)) {
                 let key = parse_key(disk)?;
                 unlisted.lock().remove(&key);
-                works.extend(self.plan_listed_disk(key, disk, inventory).map(Ok::<_, BackupError>));
+                works.extend(self.plan_listed_disk(key, disk, tenant_statuses).map(Ok::<_, BackupError>));
             }
             Ok::<_, BackupError>(Some((stream::iter(works), page.next_after.map(Some))))
         });
@@ -87,7 +97,7 @@ impl Pass<'_> {
         let damaged_names = damaged_names.into_inner();
         for name in &damaged_names {
             self.report.lock().disk_count += 1;
-            self.add_problem(name, 0, "source: its head is damaged".to_owned());
+            self.add_problem(name, Coverage::PREVIOUS_PASS, "source: its head is damaged".to_owned());
         }
         let unlisted = unlisted.into_inner().into_iter().filter(|key| !damaged_names.contains(key.name.as_str()));
         remaining.extend(unlisted.filter_map(|key| self.plan_unlisted_disk(key)));
@@ -95,36 +105,61 @@ impl Pass<'_> {
         Ok(())
     }
 
-    async fn load_inventory(&self) -> Result<Inventory> {
-        let follower = TenantFollower { worker: self.worker, settings: self.settings, clock: self.clock };
-        let replicas =
-            stream_replicas(&self.worker.engine, None).map_ok(|info| (info.name, info.details.snapshots_version));
-        let (tenants, replica_versions) = futures::join!(follower.follow_tenants(), replicas.try_collect());
+    async fn follow_tenants(&self) -> TenantStatuses {
+        let tenants =
+            TenantFollower { worker: self.worker, settings: self.settings, clock: self.clock }.follow_tenants().await;
         tenants.warnings.into_iter().for_each(|warning| self.add_warning(warning));
         if let Some(error) = tenants.error {
-            self.add_problem(TENANTS_PROBLEM_NAME, 0, format!("cannot follow the source's tenants: {error}"));
+            self.add_problem(
+                TENANTS_PROBLEM_NAME,
+                Coverage::PREVIOUS_PASS,
+                format!("cannot follow the source's tenants: {error}"),
+            );
         }
-        Ok(Inventory { replica_versions: replica_versions?, tenant_statuses: tenants.statuses })
+        tenants.statuses
+    }
+
+    /// If the source has reported its id, but now only hosts of release 0.5.0 answer, they must have one of its disks.
+    async fn check_unidentified_source(&self) -> Result<()> {
+        let has_live_disk = || self.summaries.by_key.values().any(|summary| !summary.is_deleted && !summary.is_missing);
+        let Some(source) = self.settings.source.as_ref().filter(|_| !self.survey.has_identity() && has_live_disk())
+        else {
+            return Ok(());
+        };
+        let mut cursor = Some(None);
+        while let Some(after) = cursor {
+            let page = self.list_source(after).await?;
+            if page.disks.iter().any(|disk| parse_key(disk).is_ok_and(|key| self.summaries.by_key.contains_key(&key))) {
+                return Ok(());
+            }
+            cursor = page.next_after.map(Some);
+        }
+        let message = format!(
+            "this target backs up {source}, but the hosts that answer run release 0.5.0 and have none of its disks: correct \
+             --backup-source, or run `wakedisk backup accept source`"
+        );
+        Err(ApiError::invalid_argument(message).into())
     }
 
     async fn list_source(&self, after: Option<String>) -> Result<DiskPage> {
-        let query = &ListQuery { after, ..ListQuery::default() };
-        let list = || async move {
-            Ok(self.worker.source.select_host(self.settings.source.as_ref()).await?.list_disks(query).await?)
-        };
-        retry_transient_errors(list).await
+        self.worker.source.list_disks(self.settings.source.as_ref(), after).await
     }
 
     fn is_expiry_due(&self, summary: &Summary) -> bool {
         summary.next_expiry.is_some_and(|expiry| expiry.is_due(&self.clock.get_time()))
     }
 
-    fn plan_listed_disk(&self, key: BackupKey, disk: &Disk, inventory: &Inventory) -> Option<Work> {
+    fn plan_listed_disk(&self, key: BackupKey, disk: &Disk, tenant_statuses: &TenantStatuses) -> Option<Work> {
         let summary = self.summaries.by_key.get(&key).cloned().unwrap_or_default();
         let has_point = summary.newest_point_time.is_some();
-        let min_current_at = summary.newest_point_time.unwrap_or(disk.created_at);
+        let may_have_been_disabled =
+            disk.tenant.is_some() && self.previous.as_ref().is_some_and(|pass| pass.report.disabled_count > 0);
+        let coverage = Coverage {
+            min_time: summary.newest_point_time.unwrap_or(disk.created_at),
+            is_in_previous_pass: has_point && !(may_have_been_disabled || summary.is_deleted || summary.is_missing),
+        };
         self.report.lock().disk_count += 1;
-        let tenant = disk.tenant.as_ref().map(|name| (name, inventory.tenant_statuses.get(name)));
+        let tenant = disk.tenant.as_ref().map(|name| (name, tenant_statuses.get(name)));
         let tenant_problem = match tenant {
             Some((_, Some(TenantStatus::DestroyedAtSource))) => {
                 self.report.lock().disabled_count += 1;
@@ -135,19 +170,19 @@ impl Pass<'_> {
             _ => None,
         };
         if let Some(reason) = tenant_problem {
-            self.add_problem(&disk.name, min_current_at, reason);
+            self.add_problem(&disk.name, coverage, reason);
             return None;
         }
         let is_unchanged = summary.fingerprint.is_some() && summary.fingerprint == compute_fingerprint(disk);
         let has_replica = summary
             .current_replica
             .as_ref()
-            .is_some_and(|(name, version)| inventory.replica_versions.get(name) == Some(version));
+            .is_some_and(|(name, version)| self.replica_versions.get(name) == Some(version));
         if is_unchanged && has_replica && !self.is_expiry_due(&summary) {
             self.report.lock().current_count += 1;
             return None;
         }
-        let mut work = Work::new(key, has_point, min_current_at);
+        let mut work = Work::new(key, has_point, coverage);
         work.parent_id = disk.parent.as_ref().filter(|_| !has_point).and_then(|parent| parent.id.parse().ok());
         work.is_tenant_disabled = matches!(tenant, Some((_, Some(TenantStatus::DisabledAtSource))));
         (work.is_listed, work.holder) = (true, disk.host.clone());
@@ -161,7 +196,11 @@ impl Pass<'_> {
             self.report.lock().unconfirmed_count += 1;
             return None;
         }
-        let work = Work::new(key.clone(), true, summary.newest_point_time.unwrap_or(self.started_at));
+        let work = Work::new(
+            key.clone(),
+            true,
+            Coverage { min_time: summary.newest_point_time.unwrap_or(self.started_at), is_in_previous_pass: true },
+        );
         (!summary.is_deleted || self.is_expiry_due(summary)).then_some(work)
     }
 
@@ -173,19 +212,18 @@ impl Pass<'_> {
         }
     }
 
-    fn add_problem(&self, name: &str, min_current_at: u64, reason: String) {
+    fn add_problem(&self, name: &str, coverage: Coverage, reason: String) {
         let previous_time = self.previous.as_ref().and_then(|BackupPass { started_at, report, .. }| {
             let is_complete = report.behind.len() as u64 == report.behind_count;
             let problem = report.behind.iter().find(|problem| problem.name == name);
             // A problem that the list omits is no older than its last one.
-            problem
-                .or(report.behind.last().filter(|_| !is_complete))
-                .map(|problem| problem.current_at)
-                .or(Some(*started_at))
+            let unlisted_time =
+                report.behind.last().filter(|_| !is_complete).map_or(*started_at, |last| last.current_at);
+            problem.map(|problem| problem.current_at).or(coverage.is_in_previous_pass.then_some(unlisted_time))
         });
         // A time after the start of the pass comes from a clock that was wrong.
         let times =
-            previous_time.into_iter().chain([min_current_at]).filter(|time| (1..=self.started_at).contains(time));
+            previous_time.into_iter().chain([coverage.min_time]).filter(|time| (1..=self.started_at).contains(time));
         let current_at = times.max().unwrap_or(self.started_at);
         let mut report = self.report.lock();
         let index = report.behind.partition_point(|problem| problem.current_at <= current_at);
@@ -193,11 +231,4 @@ impl Pass<'_> {
         report.behind.truncate(MAX_PROBLEM_COUNT);
         report.behind_count += 1;
     }
-}
-
-fn parse_key(disk: &Disk) -> Result<BackupKey, ApiError> {
-    let parse = || Some(BackupKey { name: disk.name.parse().ok()?, id: disk.id.parse().ok()? });
-    parse().ok_or_else(|| {
-        ApiError::new(ErrorKind::Internal, format!("invalid disk {:?} with id {:?}", disk.name, disk.id))
-    })
 }

@@ -160,6 +160,12 @@ pub(crate) struct BackupRecord {
     /// When the source first had neither the disk nor a tombstone.
     #[serde(default)]
     pub missing_since: Option<u64>,
+    /// It is missing at a source that reports tombstones, so it was lost rather than deleted.
+    #[serde(default)]
+    pub lacks_tombstone: bool,
+    /// When a job first found the disk. It outlasts the first point.
+    #[serde(default)]
+    pub first_seen_at: Option<u64>,
     /// The earlier periods in which the disk did not have its name, oldest first. An empty one marks its return after it
     /// was missing.
     #[serde(default)]
@@ -184,9 +190,15 @@ impl BackupRecord {
 
     /// Records that the source has the disk.
     pub fn mark_present(&mut self, now: u64) {
+        (self.first_seen_at, self.lacks_tombstone) = (self.get_first_seen_time().or(Some(now)), false);
         let missing_start = self.missing_since.take().map(|_| now);
         self.absences.extend(self.deleted_at.take().or(missing_start).map(|start| start.min(now)..now));
         self.deletion_timer = None;
+    }
+
+    /// Returns 0 if release 0.5.0 has removed the first point, so that the disk may have existed at any earlier time.
+    pub fn get_first_seen_time(&self) -> Option<u64> {
+        self.first_seen_at.or(self.points.first().map(|point| if point.sequence == 0 { point.time } else { 0 }))
     }
 
     /// Returns since when the disk was deleted at `time`, or `None` if it had its name then.

@@ -24,6 +24,13 @@ pub(crate) fn get_source_name(replica: &DiskInfo) -> Option<DiskName> {
     replica.details.labels.get(NAME_LABEL)?.parse().ok()
 }
 
+/// Returns the key of the record of `replica`, and whether its id is that of the disk. Otherwise it is the replica's own.
+pub(crate) fn get_record_key(replica: &DiskInfo) -> Option<(BackupKey, bool)> {
+    let disk_id = replica.details.labels.get(ID_LABEL);
+    let id = disk_id.unwrap_or(&replica.id).parse().ok()?;
+    Some((BackupKey { name: get_source_name(replica)?, id }, disk_id.is_some()))
+}
+
 /// Lists the replicas of `name` or of all names, except those with a damaged head.
 pub(crate) fn stream_replicas<'a>(
     engine: &'a Engine,
@@ -43,6 +50,30 @@ pub(crate) fn stream_replicas<'a>(
 }
 
 impl Catalog {
+    /// Returns the `snapshots_version` of each replica. Creates the marker of each record that is lost with its marker, so
+    /// that it is listed and rebuilt.
+    pub(crate) async fn survey_replicas(&self, engine: &Engine) -> Result<BTreeMap<DiskName, u64>> {
+        let keys: BTreeSet<_> = self.stream_records(None, None).map(|(key, _)| key).collect().await;
+        let (mut versions, mut replicas) = (BTreeMap::new(), stream_replicas(engine, None));
+        while let Some(info) = replicas.try_next().await? {
+            let is_lost = |(key, has_disk_id): &(BackupKey, bool)| {
+                let build_key = |id: u128| BackupKey { name: key.name.clone(), id: id.into() };
+                if *has_disk_id {
+                    !keys.contains(key)
+                } else {
+                    keys.range(build_key(0)..=build_key(u128::MAX)).next().is_none()
+                }
+            };
+            if let Some((key, _)) = get_record_key(&info).filter(is_lost)
+                && !self.list_recorded_replicas(&key.name).await?.contains(&info.name)
+            {
+                self.create_marker(&key).await;
+            }
+            versions.insert(info.name, info.details.snapshots_version);
+        }
+        Ok(versions)
+    }
+
     /// Returns the replicas that the intact records of `name` have.
     pub(crate) async fn list_recorded_replicas(&self, name: &DiskName) -> Result<BTreeSet<DiskName>> {
         let (mut names, mut keys) = (BTreeSet::new(), self.stream_records(Some(name), None).boxed());
@@ -68,7 +99,9 @@ impl Catalog {
     /// Like [`Self::read_record`], but rebuilds a record that is damaged or lost. Also returns whether it did.
     pub(crate) async fn load_record(&self, engine: &Engine, key: &BackupKey) -> Result<(Stored<BackupRecord>, bool)> {
         let etag = match self.read_object_or_damage(&key.format_record_key()).await? {
-            Ok(stored) if stored.etag.is_some() || !self.has_marker(key).await => return Ok((stored, false)),
+            Ok(stored) if stored.etag.is_some() || !self.has_object(&key.format_marker_key()).await => {
+                return Ok((stored, false));
+            }
             Ok(_) => None,
             Err(damage) => Some(damage.etag),
         };
@@ -79,7 +112,7 @@ impl Catalog {
 
     /// Each complete snapshot of a replica is a state that the disk had, at the time that starts its name. The labels and
     /// the names of the disk's own snapshots are lost, so the replicas count as damaged.
-    async fn rebuild_record(&self, engine: &Engine, key: &BackupKey) -> Result<BackupRecord> {
+    pub(crate) async fn rebuild_record(&self, engine: &Engine, key: &BackupKey) -> Result<BackupRecord> {
         // A record has a replica before its creation and until its purge, so the records are read after the listing.
         let replicas: Vec<_> = stream_replicas(engine, Some(&key.name)).try_collect().await?;
         let (recorded_names, mut record) = (self.list_recorded_replicas(&key.name).await?, BackupRecord::default());

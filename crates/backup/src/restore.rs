@@ -1,5 +1,7 @@
 //! Lists restore points, and forks them. Neither needs the source.
 
+mod selection;
+
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
@@ -7,9 +9,11 @@ use wakedisk_api::{BackupNamePage, BackupRestoreRequest, DiskBackup, RestorePoin
 use wakedisk_engine::{Creation, DiskName, Engine, EngineError, ForkSpecification, InheritedSnapshot, SnapshotName};
 use wakedisk_format::BackupKey;
 
+use self::selection::select_point;
 use crate::catalog::Catalog;
 use crate::error::{BackupError, Result};
 use crate::record::{BackupRecord, Point, Replica, UserSnapshot};
+use crate::replicas::{get_record_key, stream_replicas};
 use crate::retention::Retention;
 
 const RECORDS_PER_PAGE: usize = 490;
@@ -57,14 +61,6 @@ fn describe_point(record: &BackupRecord, point: &Point, retention: Option<&Reten
     }
 }
 
-/// Orders the disks that have had a name, so that the greatest is the one that had it at `time`, or had it last.
-fn rank_candidate(record: &BackupRecord, point: &Point, time: u64) -> impl Ord + use<> {
-    let deleted_at = record.find_deletion(time);
-    let is_missing = record.missing_since.is_some_and(|missing_since| missing_since <= time);
-    let seen_at = point.time.max(record.find_return(time).unwrap_or(0));
-    (deleted_at.is_none(), deleted_at, !is_missing, seen_at, record.deleted_at.is_none())
-}
-
 pub struct Restorer<'a> {
     pub catalog: Catalog,
     pub engine: &'a Engine,
@@ -87,13 +83,23 @@ impl Restorer<'_> {
         };
         let records: Vec<_> =
             self.catalog.stream_records(Some(name), None).map(read_record).buffered(16).boxed().try_collect().await?;
+        if !records.is_empty() {
+            return Ok(records);
+        }
+        // The records may be lost with their markers.
+        let replicas: Vec<_> = stream_replicas(self.engine, Some(name)).try_collect().await?;
+        let mut records = Vec::new();
+        for key in BTreeSet::from_iter(replicas.iter().filter_map(get_record_key).map(|(key, _)| key)) {
+            let record = Box::pin(self.catalog.rebuild_record(self.engine, &key)).await?;
+            records.push((key, record));
+        }
         if records.is_empty() { Err(describe_missing_backup(name)) } else { Ok(records) }
     }
 
     /// Returns the retention that applies on this host.
     async fn read_retention(&self) -> Option<Retention> {
         let own = self.retention?;
-        Some(self.catalog.read_settings().await.ok()?.retention.merge_with(own))
+        Some(self.catalog.read_settings().await.ok()?.get_effective_retention(own))
     }
 
     /// Marks each replica of `record` as damaged that lacks one of its snapshots, without writing the record.
@@ -163,27 +169,8 @@ impl Restorer<'_> {
         request: &BackupRestoreRequest,
     ) -> Result<(Creation, RestorePoint)> {
         let (records, retention) = futures::join!(self.read_records(name), self.read_retention());
-        let (records, time) = (records?, request.at.unwrap_or(u64::MAX));
-        let candidates = records
-            .iter()
-            .filter(|(key, _)| request.id.as_ref().is_none_or(|id| *id == key.id.to_string()))
-            .filter(|(_, record)| !(request.skip_deleted && record.find_deletion(time).is_some()))
-            .filter_map(|(_, record)| Some((record, record.find_point(request.at)?)));
-        let newest = candidates.max_by_key(|(record, point)| rank_candidate(record, point, time));
-        let (record, point) = newest.ok_or_else(|| {
-            // `not_found` would let a restore of all disks skip this one.
-            let is_unfinished = |(_, record): &(_, BackupRecord)| {
-                record.points.is_empty() && record.deleted_at.or(record.missing_since).is_none()
-            };
-            if request.at.is_none() && records.iter().any(is_unfinished) {
-                return EngineError::Conflict(format!("the first backup of disk {name} has not finished"));
-            }
-            let limit = request.at.map(|at| format!(" up to {}", format_time(at))).unwrap_or_default();
-            let id = request.id.as_ref().map(|id| format!(" with id {id:?}")).unwrap_or_default();
-            EngineError::NotFound(format!(
-                "disk {name}{id} has no restore point{limit}; `backup status {name}` lists them"
-            ))
-        })?;
+        let records = records?;
+        let (record, point) = select_point(name, &records, request)?;
         let mut fork = build_fork(record, point, new_name)?;
         // A fork does not inherit a shared tenant. It reports an unreadable replica itself.
         let replica = Box::pin(self.engine.get_disk_info(&fork.parent_name)).await;

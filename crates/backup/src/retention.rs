@@ -71,6 +71,11 @@ impl fmt::Display for Retention {
 }
 
 impl Retention {
+    /// Applies while the stored retention is unknown.
+    pub(crate) fn create_maximum() -> Self {
+        Self { rules: vec![KeepRule { age: MAX_AGE, spacing: None }], keep_deleted: Duration::from_secs(MAX_AGE) }
+    }
+
     /// Returns the retention that keeps whatever `self` or `other` does. It equals `self` if that keeps no less.
     pub(crate) fn merge_with(&self, other: &Self) -> Self {
         let is_needed = |rule: &&KeepRule| !self.rules.iter().any(|own| own.covers_rule(rule));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use wakedisk_api::{BackupPass, BackupReport, BackupStatus};
 use wakedisk_engine::{EngineError, Metric};
-use wakedisk_format::BACKUP_SCHEDULE_KEY;
+use wakedisk_format::{BACKUP_CLOCK_KEY, BACKUP_SCHEDULE_KEY};
 use wakedisk_store::Environment;
 
 use crate::Backup;
@@ -90,6 +90,11 @@ impl Schedule {
 }
 
 impl Catalog {
+    /// Returns when the last pass began that has listed all of the source.
+    pub(crate) async fn read_last_pass_time(&self) -> Result<Option<u64>> {
+        Ok(self.read_object::<Schedule>(BACKUP_SCHEDULE_KEY).await?.value.last_pass.map(|pass| pass.started_at))
+    }
+
     /// `backup` is this host's part in the backup, if it has one.
     pub async fn get_status(&self, backup: Option<&Backup>) -> Result<BackupStatus> {
         let (schedule, settings) =
@@ -182,7 +187,12 @@ impl Scheduler {
     /// Adds this host's retention to the stored settings, and gives a new target or a copy of one its id.
     async fn register_settings(&self) -> Result<StoredSettings> {
         let (first_id, worker) = (self.update_schedule(|_| false).await?.target_id, &self.worker);
+        // The clock is created after the settings, so it shows that absent ones have been lost.
+        let has_clock = worker.catalog.has_object(BACKUP_CLOCK_KEY).await;
         let update = worker.catalog.update_settings(|settings| {
+            if has_clock && settings.retention.rules.is_empty() {
+                settings.retention = Retention::create_maximum();
+            }
             if settings.target_id == 0 {
                 settings.target_id = first_id;
             } else if settings.store_url != self.store_url {
@@ -212,7 +222,8 @@ impl Scheduler {
         }
         let survey = retry_transient_errors(|| source.survey_hosts(expected)).await?;
         survey.require_source_host()?;
-        let identity = survey.identify_source(previous.as_ref()).await?;
+        let identity =
+            survey.identify_source(previous.as_ref()).await?.filter(|_| expected.is_some() || survey.has_identity());
         if identity != previous {
             let bind = |settings: &mut StoredSettings| {
                 if settings.source == previous {
@@ -319,15 +330,29 @@ impl Scheduler {
     ) -> Result<()> {
         let (worker, mut settings) = (&self.worker, self.register_settings().await?);
         let previous_timer = self.schedule.lock().0.last_pass_timer;
+        // This precedes any request to the source, because a restore after its loss needs the markers.
+        let replica_versions = &worker.catalog.survey_replicas(&worker.engine).await?;
         let survey = &self.bind_source(&mut settings).await?;
         let clock = self.clock.start_clock(survey.get_wall_clock()).await?;
         let start = clock.get_time();
         let (started_at, previous) = (start.unix_time.as_secs(), self.schedule.lock().0.get_corrected_pass(start));
         let summaries = &*self.refresh_summaries(&settings.retention, start.clock_id).await;
         let (dispatcher, settings) = (Dispatcher::new(worker, peers), &settings);
-        Pass { worker, dispatcher, settings, survey, clock, started_at, deadline, previous, summaries, report }
-            .run()
-            .await?;
+        Pass {
+            worker,
+            dispatcher,
+            settings,
+            survey,
+            clock,
+            started_at,
+            deadline,
+            previous,
+            summaries,
+            replica_versions,
+            report,
+        }
+        .run()
+        .await?;
 
         let pass =
             BackupPass { started_at, finished_at: clock.get_time().unix_time.as_secs(), report: report.lock().clone() };

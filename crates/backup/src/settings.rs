@@ -28,6 +28,13 @@ pub(crate) struct StoredSettings {
     pub destroy_timers: BTreeMap<String, (u64, Timer)>,
 }
 
+impl StoredSettings {
+    /// Returns the retention on a host whose settings are `own`. Absent settings may have had any.
+    pub fn get_effective_retention(&self, own: &Retention) -> Retention {
+        if self.retention.rules.is_empty() { Retention::create_maximum() } else { self.retention.merge_with(own) }
+    }
+}
+
 impl Catalog {
     pub(crate) async fn read_settings(&self) -> Result<StoredSettings> {
         Ok(self.read_object(BACKUP_SETTINGS_KEY).await?.value)

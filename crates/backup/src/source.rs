@@ -12,11 +12,15 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_api::{ApiError, Client, ClientOptions, trim_setting, validate_token};
+use wakedisk_api::{
+    ApiError, Client, ClientOptions, Disk, DiskPage, ErrorKind, ListQuery, trim_setting, validate_token,
+};
+use wakedisk_format::BackupKey;
 use wakedisk_store::{Environment, Pool};
 
 use self::identity::{ProbedHost, probe_host};
 pub(crate) use self::identity::{SourceIdentity, Survey};
+use crate::dispatch::retry_transient_errors;
 use crate::error::{BackupError, Result};
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,6 +72,13 @@ impl SourceConfig {
     }
 }
 
+pub(crate) fn parse_key(disk: &Disk) -> Result<BackupKey, ApiError> {
+    let parse = || Some(BackupKey { name: disk.name.parse().ok()?, id: disk.id.parse().ok()? });
+    parse().ok_or_else(|| {
+        ApiError::new(ErrorKind::Internal, format!("invalid disk {:?} with id {:?}", disk.name, disk.id))
+    })
+}
+
 struct Clients {
     token: String,
     clients: Vec<Client>,
@@ -88,6 +99,11 @@ impl Source {
     /// Returns a client of the next host that reaches its store, and reports no other cluster than `expected`.
     pub async fn select_host(&self, expected: Option<&SourceIdentity>) -> Result<Client> {
         Ok(self.find_host(expected).await?.client)
+    }
+
+    pub async fn list_disks(&self, expected: Option<&SourceIdentity>, after: Option<String>) -> Result<DiskPage> {
+        let query = &ListQuery { after, ..ListQuery::default() };
+        retry_transient_errors(|| async move { Ok(self.select_host(expected).await?.list_disks(query).await?) }).await
     }
 
     async fn find_host(&self, expected: Option<&SourceIdentity>) -> Result<ProbedHost> {

@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wakedisk_api::BackupVerifyReport;
 use wakedisk_engine::{DiskName, EngineError, FsckOptions, FsckReport, TenantState};
-use wakedisk_format::BackupKey;
+use wakedisk_format::{BackupKey, is_replica_name};
 
 use crate::dispatch::{Dispatcher, Peers, RETRY_DELAYS, ResponseWatchdog};
 use crate::error::{BackupError, Result, allow_absent};
 use crate::record::Replica;
 use crate::replicas::{get_source_name, stream_replicas};
 use crate::restore::describe_missing_backup;
+use crate::source::parse_key;
 use crate::worker::{Outcome, Task, VerifyCursor, Worker};
 
 /// Leaves most of each host's jobs to the passes.
@@ -28,9 +29,11 @@ pub(crate) async fn verify_backups(
     report: &Mutex<BackupVerifyReport>,
 ) -> Result<()> {
     let (dispatcher, recorded_replicas) = (&Dispatcher::new(worker, peers), &Mutex::new(BTreeSet::new()));
+    let keys_with_points = &Mutex::new(BTreeSet::new());
     let verify_disk = |(key, _): (BackupKey, _)| async move {
         let comparison = compare_with_source(dispatcher, &key, report).await;
-        let check = check_replicas(worker, &key, recorded_replicas).await.map_err(|error| error.to_string());
+        let check =
+            check_replicas(worker, &key, recorded_replicas, keys_with_points).await.map_err(|error| error.to_string());
         report.lock().disk_count += 1;
         for reason in BTreeSet::from_iter([comparison, check].into_iter().filter_map(Result::err)) {
             add_problem(report, &key.name, &reason);
@@ -50,11 +53,42 @@ pub(crate) async fn verify_backups(
             add_problem(report, get_source_name(&info).as_ref().unwrap_or(&info.name), &reason);
         }
     }
+    if name.is_none()
+        && let Err(error) = Box::pin(report_disks_without_points(worker, keys_with_points, report)).await
+    {
+        add_problem(report, "(source)", &format!("cannot list its disks: {error}"));
+    }
     let is_empty = *report.lock() == BackupVerifyReport::default();
     name.filter(|_| is_empty).map_or(Ok(()), |name| Err(describe_missing_backup(name)))
 }
 
-fn add_problem(report: &Mutex<BackupVerifyReport>, name: &DiskName, reason: &str) {
+/// Reports the disks of the source that have no restore point, although they are older than the last pass.
+async fn report_disks_without_points(
+    worker: &Worker,
+    keys_with_points: &Mutex<BTreeSet<BackupKey>>,
+    report: &Mutex<BackupVerifyReport>,
+) -> Result<()> {
+    let (settings, pass_time) =
+        futures::try_join!(worker.catalog.read_settings(), worker.catalog.read_last_pass_time())?;
+    let mut cursor = Some(None);
+    while let Some(after) = cursor {
+        let page = worker.source.list_disks(settings.source.as_ref(), after).await?;
+        for disk in page.disks.iter().filter(|disk| !is_replica_name(&disk.name)) {
+            let key = parse_key(disk)?;
+            // A pass may have added the first point meanwhile. An unreadable record has been reported.
+            if pass_time.is_none_or(|time| disk.created_at < time)
+                && !keys_with_points.lock().contains(&key)
+                && worker.catalog.read_record(&key).await.is_ok_and(|stored| stored.value.points.is_empty())
+            {
+                add_problem(report, &disk.name, "it has no restore point");
+            }
+        }
+        cursor = page.next_after.map(Some);
+    }
+    Ok(())
+}
+
+fn add_problem(report: &Mutex<BackupVerifyReport>, name: impl std::fmt::Display, reason: &str) {
     let mut report = report.lock();
     report.problem_count += 1;
     if report.problems.len() < MAX_PROBLEM_COUNT {
@@ -88,8 +122,14 @@ async fn compare_with_source(
 }
 
 /// Fails unless every snapshot that the record names exists, and all its data has valid checksums.
-async fn check_replicas(worker: &Worker, key: &BackupKey, recorded_replicas: &Mutex<BTreeSet<DiskName>>) -> Result<()> {
+async fn check_replicas(
+    worker: &Worker,
+    key: &BackupKey,
+    recorded_replicas: &Mutex<BTreeSet<DiskName>>,
+    keys_with_points: &Mutex<BTreeSet<BackupKey>>,
+) -> Result<()> {
     let (record, mut first_error) = (worker.catalog.read_record(key).await?.value, None);
+    keys_with_points.lock().extend(record.points.last().map(|_| key.clone()));
     recorded_replicas.lock().extend(record.replicas.iter().map(|replica| replica.name.clone()));
     for Replica { name: replica, is_damaged, .. } in
         record.replicas.iter().filter(|replica| !replica.contents.is_empty())

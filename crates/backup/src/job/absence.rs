@@ -54,6 +54,7 @@ impl Job<'_> {
             record.missing_since.get_or_insert(self.clock.get_time().get_unix_seconds_ceiling());
             // Release 0.5.0 sets `deleted_at` without a tombstone.
             record.deleted_at.take_if(|_| can_report_tombstones);
+            record.lacks_tombstone |= can_report_tombstones;
             record.fingerprint = None;
             if *record != self.saved_record {
                 self.save_record().await?;

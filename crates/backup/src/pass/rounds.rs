@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use wakedisk_engine::DiskId;
 use wakedisk_format::BackupKey;
 
-use super::Pass;
+use super::{Coverage, Pass};
 use crate::dispatch::{RETRY_DELAYS, ResponseWatchdog};
 use crate::worker::{Outcome, Task};
 
@@ -29,8 +29,7 @@ pub(super) struct Work {
     pub is_tenant_disabled: bool,
     /// The host of the source that has the disk awake.
     pub holder: Option<String>,
-    /// The backup has every write that completed before this time, whatever earlier passes found.
-    min_current_at: u64,
+    coverage: Coverage,
     job_count: usize,
     /// Includes the rounds in which its holder was stalled.
     failure_count: usize,
@@ -40,7 +39,7 @@ pub(super) struct Work {
 }
 
 impl Work {
-    pub fn new(key: BackupKey, has_point: bool, min_current_at: u64) -> Self {
+    pub fn new(key: BackupKey, has_point: bool, coverage: Coverage) -> Self {
         Self {
             key,
             parent_id: None,
@@ -48,7 +47,7 @@ impl Work {
             is_listed: false,
             is_tenant_disabled: false,
             holder: None,
-            min_current_at,
+            coverage,
             job_count: 0,
             failure_count: 0,
             failure: None,
@@ -129,9 +128,7 @@ impl<'a> JobRunner<'a> {
                 let failure = Some((reason, Instant::now() + *delay));
                 return Some(Work { failure, failure_count: work.failure_count + 1, ..work });
             }
-            (Outcome::Failed { reason, .. }, _) => {
-                self.pass.add_problem(work.key.name.as_str(), work.min_current_at, reason)
-            }
+            (Outcome::Failed { reason, .. }, _) => self.pass.add_problem(work.key.name.as_str(), work.coverage, reason),
         }
         None
     }
@@ -170,7 +167,7 @@ impl<'a> JobRunner<'a> {
         {
             for work in works {
                 let reason = work.failure.map_or_else(|| reason.to_owned(), |(reason, _)| reason);
-                self.pass.add_problem(work.key.name.as_str(), work.min_current_at, reason);
+                self.pass.add_problem(work.key.name.as_str(), work.coverage, reason);
             }
         }
     }

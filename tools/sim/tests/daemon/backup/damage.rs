@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wakedisk_api::{BackupRestoreRequest, ErrorKind};
+use wakedisk_api::{BackupAcceptRequest, BackupRestoreRequest, ErrorKind};
 use wakedisk_format::{Head, keys};
 use wakedisk_test_support::{Fault, MemoryStore, Method};
 
@@ -139,4 +139,58 @@ async fn verify_skips_nothing_if_a_snapshot_is_deleted_meanwhile() {
     };
     let (report, ()) = tokio::join!(pair.verify_backup(), delete_snapshot);
     assert!(report.problems.iter().any(|problem| problem.contains("differs from the source")), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_a_disk_without_a_backup_and_an_unreachable_source() {
+    let pair = Pair::start(Options::default()).await;
+    pair.create_disk("disk", 1).await;
+    assert_eq!(pair.verify_backup().await.problems, [""; 0]);
+    pair.source_cluster.hide_routes("host-0", &["/snapshots"]);
+    sleep(MINUTE).await;
+    pair.try_run_backup().await;
+    assert_eq!(pair.verify_backup().await.problems, ["disk: it has no restore point"]);
+    pair.source().process.crash();
+    assert!(pair.verify_backup().await.problems[0].contains("cannot reach"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_settings_remove_no_point_until_a_retention_is_accepted() {
+    for is_lost in [false, true] {
+        let mut pair = Pair::start(Options::default()).await;
+        let first = pair.create_disk("disk", 2).await;
+        pair.run_backup().await;
+        let second = pair.update_disk("disk", [0]).await;
+        pair.run_backup().await;
+        pair.restart_target(|config| config.retention.rules = vec!["1s".parse().unwrap()]).await;
+        let store = &pair.target_cluster.store;
+        if is_lost {
+            store.set_object("backups/settings", None)
+        } else {
+            flip_bit(store, "backups/settings")
+        }
+        pair.run_backup().await;
+        pair.assert_points("disk", &[&first, &second]).await;
+        pair.accept_changes(BackupAcceptRequest { retention: true, ..Default::default() }).await;
+        pair.run_backup().await;
+        pair.assert_points("disk", &[&second]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuilds_a_record_that_is_lost_with_its_marker() {
+    for is_source_lost in [false, true] {
+        let pair = Pair::start(Options { interval: 10 * MINUTE, ..Options::default() }).await;
+        let expected = pair.create_disk("disk", 2).await;
+        pair.run_backup().await;
+        if is_source_lost {
+            pair.source().process.crash();
+        }
+        let store = &pair.target_cluster.store;
+        store.list_keys("backups/disks/").iter().for_each(|key| store.set_object(key, None));
+        pair.assert_points("disk", &[&expected]).await;
+        sleep(11 * MINUTE).await;
+        assert_eq!(pair.target().client.list_backup_names(&Default::default()).await.unwrap().names, ["disk"]);
+        pair.assert_points("disk", &[&expected, &expected][usize::from(is_source_lost)..]).await;
+    }
 }

@@ -111,3 +111,19 @@ async fn marks_the_point_of_an_interrupted_disk_until_it_has_every_write() {
     assert!(!pair.list_points("disk").await.last().unwrap().may_lack_writes);
     assert!(pair.read_restore_point("disk", None).await == read_disk(pair.source(), "disk").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restores_no_earlier_disk_for_a_time_whose_points_have_expired() {
+    let pair = Pair::start(Options { keep: "1m", ..Options::default() }).await;
+    pair.create_disk("disk", 2).await;
+    pair.run_backup().await;
+    pair.source().client.purge_disk("disk", None).await.unwrap();
+    pair.create_disk("disk", 2).await;
+    pair.run_backup().await;
+    let request = BackupRestoreRequest { at: Some(pair.get_unix_seconds()), ..Default::default() };
+    pair.update_disk("disk", [0]).await;
+    pair.run_backup().await;
+    sleep(2 * MINUTE).await;
+    pair.run_backup().await;
+    assert_eq!(pair.target().client.restore_backup("disk", &request).await.unwrap_err().kind, ErrorKind::NotFound);
+}

@@ -185,3 +185,39 @@ async fn a_copy_of_the_target_leaves_the_originals_base_snapshot() {
         assert_eq!(pair.run_backup().await, 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_choose_between_a_lost_disk_and_its_successor() {
+    let mut pair = Pair::start(Options::default()).await;
+    let expected = pair.create_disk("disk", 2).await;
+    pair.run_backup().await;
+    let time = pair.get_unix_seconds();
+    pair.replace_source(MemoryStore::new(), None).await;
+    let successor = pair.create_disk("disk", 2).await;
+    pair.accept_changes(BackupAcceptRequest { source: true, ..Default::default() }).await;
+    pair.try_run_backup().await;
+    let error = pair.target().client.restore_backup("disk", &Default::default()).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+    assert!(pair.read_restore_point("disk", Some(time)).await == expected);
+    pair.accept_changes(BackupAcceptRequest { all_deletions: true, ..Default::default() }).await;
+    assert!(pair.read_restore_point("disk", None).await == successor);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_of_the_previous_release_must_have_a_disk_of_an_identified_source() {
+    let mut pair = Pair::start(Options::default()).await;
+    pair.create_disk("disk", 2).await;
+    pair.run_backup().await;
+    pair.source_cluster.hide_routes("host-0", PROOF_ROUTES);
+    pair.update_disk("disk", [0]).await;
+    assert_eq!(pair.run_backup().await, 1);
+
+    pair.replace_source(MemoryStore::new(), None).await;
+    pair.source_cluster.hide_routes("host-0", PROOF_ROUTES);
+    pair.create_disk("foreign", 2).await;
+    for _ in 0..2 {
+        assert!(pair.expect_failed_pass().await.message.contains("none of its disks"));
+    }
+    pair.accept_changes(BackupAcceptRequest { source: true, ..Default::default() }).await;
+    assert_eq!(pair.run_backup().await, 2);
+}

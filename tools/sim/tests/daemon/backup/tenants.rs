@@ -241,3 +241,20 @@ async fn changed_disks_of_a_disabled_tenant_are_counted_apart_and_copied_later()
     pair.run_backup().await;
     pair.assert_points("acme", &[&first, &second]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_lag_includes_the_time_for_which_a_tenant_was_disabled() {
+    let pair = start_pair().await;
+    pair.create_tenant_disk("acme", false).await;
+    pair.run_backup().await;
+    pair.update_disk("acme", [0]).await;
+    pair.source().client.disable_tenant("acme").await.unwrap();
+    sleep(HOUR).await;
+    pair.try_run_backup().await;
+    pair.source().client.enable_tenant("acme").await.unwrap();
+    pair.source_cluster.hide_routes("host-0", &["/ranges"]);
+    for _ in 0..2 {
+        pair.try_run_backup().await;
+        assert!(pair.target().client.get_backup_status().await.unwrap().lag_seconds >= HOUR.as_secs());
+    }
+}
