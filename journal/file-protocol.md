@@ -161,6 +161,8 @@ The third run's writes were disturbed by other tenants of the machine. Writes ga
 - **A resize needs a byte.** Invalidating the attributes is not enough for `losetup --set-capacity` on Linux 6.1, which reads the inode's
   size without revalidating it. `FUSE_NOTIFY_STORE` extends that size. We sent it without data, which passed on Linux 7.3 and failed in the
   6.1 guest: the kernel extends the size only after a write of at least one byte.
+- **`sendfile` did not return stale pages,** as a review had suspected of kernels before 6.6. It was right after each of 22,882 writes beside a second reader on Linux 7.3, and after
+  172 on Debian's 6.1.0-61, 29 of them beside one. Other kernels were not tried.
 - **Ignoring `O_TRUNC`, as a block device does, is wrong for a regular file.** `cp` and `qemu-img` then take the file for zeros, and skip
   their holes. A truncation fails instead.
 - **The mount point is a socket's inode.** On an empty regular file, a root VMM that does not see the mount would have written to that.

@@ -7,4 +7,4 @@
 **Fix.** The wake waits while the holder makes progress. [The design](../forced-wake-progress.md) has the options and the cost.
 
 **Tests.** `forced_wake_waits_for_as_long_as_the_holder_uploads`, `forced_wake_waits_for_a_holder_with_a_slow_store` and
-`outage_of_both_hosts_does_not_count_against_the_holder`.
+`outage_of_both_hosts_does_not_count_against_the_holder`. Each fails with a fixed 1.5 s.

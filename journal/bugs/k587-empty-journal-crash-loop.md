@@ -8,4 +8,4 @@
 
 **Cost.** One system call for each journal.
 
-**Test.** `full_tmpfs_fails_the_open_of_an_empty_file_without_a_signal`.
+**Test.** `full_tmpfs_fails_the_open_of_an_empty_file_without_a_signal`. It fails on 0.5.0.

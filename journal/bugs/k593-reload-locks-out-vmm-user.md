@@ -7,3 +7,5 @@
 **Fix.** The mode is 0711, which the daemon sets anyway for such a user. Each file in the directory has its own mode.
 
 **Cost.** None.
+
+**Test.** Only the script that showed it, under systemd.

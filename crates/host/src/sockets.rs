@@ -36,6 +36,16 @@ impl SocketOptions {
     }
 }
 
+/// What is known about an export's latest client. `None` means unknown, as from release 0.5.0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClientState {
+    pub is_disconnected: Option<bool>,
+    pub has_flushed: Option<bool>,
+    /// Whether it has been reported for writing without a flush.
+    pub is_missing_flushes: bool,
+}
+
 /// The metadata of a write journal: what the next process needs to serve the disk again. It crosses releases, so a new
 /// field needs `#[serde(default)]`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -51,6 +61,8 @@ pub struct ExportDescription {
     pub io_totals: Option<IoTotals>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
+    #[serde(default)]
+    pub client: ClientState,
 }
 
 impl ExportDescription {

@@ -149,6 +149,7 @@ async fn serve_connection(
     }
     *export.backend_channel.lock() = backend_channel;
     export.reported_size.store(0, Relaxed);
+    export.disk.device.record_new_client();
 
     stream.set_nonblocking(false)?;
     // SAFETY: the `Arc` keeps the socket open, and a `UnixStream` never changes its descriptor.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use az::SaturatingAs;
 use wakedisk_api::{Activity, IoTotals, Latency};
 
+use crate::sockets::ClientState;
+
 const INTERVAL_SECONDS: u64 = 10;
 /// The window is the current interval and this many before it.
 const PAST_INTERVAL_COUNT: u64 = 6;
@@ -31,6 +33,7 @@ pub struct ActivityWindow {
     /// The interval number and the microseconds of the latest flushes.
     flush_samples: VecDeque<(u32, u32)>,
     flush_check: FlushCheck,
+    is_disconnected: Option<bool>,
     /// The attachment's requests that are in no element of `intervals`.
     earlier_totals: IoTotals,
 }
@@ -51,6 +54,8 @@ enum FlushCheck {
     #[default]
     NoWrite,
     FirstWriteAt(Duration),
+    /// An earlier process has served the client. The writes that follow its last flush would fail a new check.
+    Unknown,
     Passed,
     Failed,
 }
@@ -87,8 +92,34 @@ impl ActivityWindow {
         self.earlier_totals.is_partial = totals.is_none_or(|totals| totals.is_partial);
     }
 
+    /// Without a disconnection before it, the client is the one that an earlier process has served.
     pub fn record_new_client(&mut self) {
-        self.flush_check = FlushCheck::NoWrite;
+        if self.is_disconnected.replace(false) == Some(true) {
+            self.flush_check = FlushCheck::NoWrite;
+        }
+    }
+
+    pub fn record_disconnection(&mut self) {
+        self.is_disconnected = Some(true);
+    }
+
+    pub fn get_client_state(&self) -> ClientState {
+        ClientState {
+            is_disconnected: self.is_disconnected,
+            has_flushed: (self.flush_check != FlushCheck::Unknown).then_some(self.flush_check == FlushCheck::Passed),
+            is_missing_flushes: self.is_missing_flushes(),
+        }
+    }
+
+    /// Continues from the `state` of an earlier process.
+    pub fn restore_client_state(&mut self, state: ClientState) {
+        self.is_disconnected = state.is_disconnected;
+        self.flush_check = match state.has_flushed {
+            _ if state.is_missing_flushes => FlushCheck::Failed,
+            None => FlushCheck::Unknown,
+            Some(true) => FlushCheck::Passed,
+            Some(false) => FlushCheck::NoWrite,
+        };
     }
 
     /// Is called for each write that only a later flush makes durable.
@@ -98,9 +129,9 @@ impl ActivityWindow {
         }
     }
 
-    /// Is called before each flush, which can stall.
-    pub fn pass_flush_check(&mut self) {
-        self.flush_check = FlushCheck::Passed;
+    /// Is called before each flush, which can stall. Returns whether it is the client's first.
+    pub fn pass_flush_check(&mut self) -> bool {
+        std::mem::replace(&mut self.flush_check, FlushCheck::Passed) != FlushCheck::Passed
     }
 
     /// Returns `None`, once for each client, if its first flush is overdue. Otherwise returns the time until the next call.

@@ -24,7 +24,7 @@ use crate::export::metered_device::MeteredDevice;
 use crate::export::rate_quotas::RateQuotas;
 use crate::export::{Export, Phase};
 use crate::metrics::Metrics;
-use crate::sockets::{DetachedSocket, ExportDescription, SocketOptions, Sockets};
+use crate::sockets::{ClientState, DetachedSocket, ExportDescription, SocketOptions, Sockets};
 
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -79,8 +79,8 @@ impl State {
 /// Why an export is opened.
 pub enum ExportSource {
     Wake,
-    Resumption,
-    Adoption(Box<DetachedSocket>),
+    Resumption(ClientState),
+    Adoption(ClientState, Box<DetachedSocket>),
 }
 
 /// Runs a closure when dropped.
@@ -203,13 +203,13 @@ impl Exports {
         source: ExportSource,
     ) -> HostResult<Arc<Export>> {
         let device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
-        if !matches!(source, ExportSource::Wake) {
-            device.skip_flush_check();
+        if let ExportSource::Resumption(client) | ExportSource::Adoption(client, _) = &source {
+            device.restore_client_state(*client);
             device.add_earlier_totals(None);
         }
         self.rate_quotas.attach_device(&device);
-        let is_resumption = matches!(source, ExportSource::Resumption);
-        let predecessor = if let ExportSource::Adoption(socket) = source { Some(*socket) } else { None };
+        let is_resumption = matches!(source, ExportSource::Resumption(_));
+        let predecessor = if let ExportSource::Adoption(_, socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
         let description = ExportDescription {
             disk: name.to_string(),
@@ -218,6 +218,7 @@ impl Exports {
             store: self.config.store_name.clone(),
             io_totals: None,
             tenant: disk.tenant().map(|tenant| tenant.name.to_string()),
+            client: device.get_client_state(),
         };
         let bind_export = async {
             match self.prepare_journal(&disk, &description).await {
@@ -294,6 +295,7 @@ impl Exports {
             biased;
             reason = export.disk().wait_until_closed() => reason,
             never = export.device.report_missing_flushes() => match never {},
+            never = export.save_client_states() => match never {},
             never = export.announce_resizes() => match never {},
             never = self.sleep_when_revoked(&export) => match never {},
         };

@@ -16,7 +16,7 @@ use crate::error::{HostError, HostResult};
 use crate::export::exports::{ExportSource, Exports};
 use crate::export::resumption::open_journal;
 use crate::export::{Export, Phase};
-use crate::sockets::{DetachedSocket, SocketOptions};
+use crate::sockets::{ClientState, DetachedSocket, SocketOptions};
 
 /// The predecessor keeps a journal locked until it has finished allocating that journal's pages.
 const JOURNAL_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +30,8 @@ pub struct MovedDisk {
     pub limits: Limits,
     /// `None` from release 0.4.0.
     pub io_totals: Option<IoTotals>,
+    #[serde(default)]
+    pub client: ClientState,
     pub socket: DetachedSocket,
     /// A memory file with what the predecessor would have cached for the disk since it shared the cache.
     pub cache_entries: Option<SharedFd>,
@@ -56,7 +58,15 @@ pub async fn hand_over_export(
         exports.remove_journal(export.disk().attachment_id()).await;
     }
     let (options, io_totals) = (export.options, Some(export.device.get_totals()));
-    Ok(MovedDisk { head: head?, options, limits, io_totals, socket, cache_entries: None })
+    Ok(MovedDisk {
+        head: head?,
+        options,
+        limits,
+        io_totals,
+        client: export.device.get_client_state(),
+        socket,
+        cache_entries: None,
+    })
 }
 
 /// Locks the journal of `head`. Returns `None` if it has none from which any process could resume the disk.
@@ -80,7 +90,7 @@ pub async fn adopt_export<F: Future<Output = DetachedSocket> + Send>(
     moved: MovedDisk,
     prepare_guest: impl FnOnce(Arc<Disk>, DetachedSocket) -> F + Send + 'static,
 ) -> HostResult<()> {
-    let MovedDisk { head, options, limits, io_totals, socket, .. } = moved;
+    let MovedDisk { head, options, limits, io_totals, client, socket, .. } = moved;
     let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
     let adoption = exports.run_exclusively(&name, async move |exports, name| {
         let journal = open_moved_journal(&exports, &head).await?;
@@ -92,7 +102,7 @@ pub async fn adopt_export<F: Future<Output = DetachedSocket> + Send>(
         }
         journal.into_iter().for_each(|journal| disk.adopt_journal(journal));
         let socket = prepare_guest(disk.clone(), socket).await;
-        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(socket.into())).await;
+        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(client, socket.into())).await;
         export.map(|export| export.device.add_earlier_totals(io_totals))
     });
     adoption.await

@@ -17,6 +17,7 @@ use crate::export::activity::{ActivityWindow, MAX_TIME_WITHOUT_FLUSH};
 use crate::export::changed_blocks::write_changed_blocks;
 use crate::export::limiter::Limiter;
 use crate::metrics::{GuestCounter, GuestCounters, Metrics};
+use crate::sockets::ClientState;
 
 /// Bounds [`MeteredDevice::finish_delayed_requests`], during which new requests wait.
 const DELAYED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,6 +37,8 @@ pub struct MeteredDevice {
     request_lock: tokio::sync::RwLock<()>,
     opened_at: Instant,
     activity: Mutex<ActivityWindow>,
+    /// Signals a change of [`Self::get_client_state`].
+    pub client_changed: tokio::sync::Notify,
 }
 
 impl MeteredDevice {
@@ -52,6 +55,7 @@ impl MeteredDevice {
             request_lock: tokio::sync::RwLock::default(),
             opened_at: Instant::now(),
             activity: Mutex::default(),
+            client_changed: tokio::sync::Notify::new(),
         }
     }
 
@@ -117,9 +121,22 @@ impl MeteredDevice {
         self.activity.lock().is_missing_flushes()
     }
 
-    /// For a guest that an earlier process has checked. The writes that follow its last flush would fail a new check.
-    pub fn skip_flush_check(&self) {
-        self.activity.lock().pass_flush_check();
+    pub fn get_client_state(&self) -> ClientState {
+        self.activity.lock().get_client_state()
+    }
+
+    /// Continues from the `state` of an earlier process. The swap that has opened the disk has cleared its quiescence.
+    pub fn restore_client_state(&self, state: ClientState) {
+        self.activity.lock().restore_client_state(state);
+        if state.is_disconnected == Some(true) {
+            self.disk.record_disconnection();
+        }
+    }
+
+    fn pass_flush_check(&self) {
+        if self.activity.lock().pass_flush_check() {
+            self.client_changed.notify_one();
+        }
     }
 
     /// Reports each client that sends no flush within [`MAX_TIME_WITHOUT_FLUSH`] of its first write.
@@ -127,6 +144,7 @@ impl MeteredDevice {
         loop {
             let delay = self.activity.lock().run_flush_check(self.opened_at.elapsed());
             if delay.is_none() {
+                self.client_changed.notify_one();
                 self.counters.add(GuestCounter::MissingFlushes, 1);
                 tracing::warn!(
                     disk = %self.disk.name(),
@@ -159,7 +177,7 @@ impl MeteredDevice {
     ) -> Result<(), BlockError> {
         let start = Instant::now();
         self.count_write(byte_count);
-        self.activity.lock().pass_flush_check();
+        self.pass_flush_check();
         let write_and_flush = || async move {
             start_write().await?;
             self.flush_disk(start).await
@@ -225,16 +243,19 @@ impl BlockDevice for MeteredDevice {
 
     async fn flush(&self) -> Result<(), BlockError> {
         let start = Instant::now();
-        self.activity.lock().pass_flush_check();
+        self.pass_flush_check();
         self.run_request(0, || self.flush_disk(start)).await
     }
 
     fn record_new_client(&self) {
         self.activity.lock().record_new_client();
+        self.client_changed.notify_one();
         self.disk.record_new_client();
     }
 
     fn record_disconnection(&self) {
+        self.activity.lock().record_disconnection();
+        self.client_changed.notify_one();
         self.disk.record_disconnection();
     }
 

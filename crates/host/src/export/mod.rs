@@ -130,12 +130,29 @@ impl Export {
     pub async fn suspend(&self) {
         self.begin_draining(Phase::Suspending);
         self.socket.clone().suspend().await;
+        self.update_description(|description| {
+            (description.io_totals, description.client) =
+                (Some(self.device.get_totals()), self.device.get_client_state());
+        });
+    }
+
+    /// Keeps the previous description if the result does not fit in the journal.
+    fn update_description(&self, update: impl FnOnce(&mut ExportDescription)) {
         let mut description = self.description.lock();
-        let final_description = ExportDescription { io_totals: Some(self.device.get_totals()), ..description.clone() };
-        let metadata = final_description.encode();
+        let mut updated = description.clone();
+        update(&mut updated);
+        let metadata = updated.encode();
         if metadata.len() <= wakedisk_journal::MAX_METADATA_SIZE {
-            *description = final_description;
+            *description = updated;
             self.disk().set_journal_metadata(metadata);
+        }
+    }
+
+    /// Keeps the client's state in the journal, for the process that follows a crash.
+    pub async fn save_client_states(&self) -> Infallible {
+        loop {
+            self.device.client_changed.notified().await;
+            self.update_description(|description| description.client = self.device.get_client_state());
         }
     }
 
@@ -191,10 +208,10 @@ impl Export {
     }
 
     pub fn set_limits(&self, limits: Limits) {
-        let mut description = self.description.lock();
-        description.limits = limits;
-        self.device.limiter.set_limits(limits);
-        self.disk().set_journal_metadata(description.encode());
+        self.update_description(|description| {
+            description.limits = limits;
+            self.device.limiter.set_limits(limits);
+        });
     }
 
     pub fn apply_repeated_wake(&self, options: SocketOptions, limits: Limits) -> HostResult<()> {

@@ -184,7 +184,7 @@ async fn attempt_resumption(
         return Ok(());
     }
     let journal = open_journal(exports, attachment_id).await.map_err(postpone_resumption)?.map_err(refuse_journal)?;
-    let ExportDescription { disk, options, limits, store, io_totals, tenant } =
+    let ExportDescription { disk, options, limits, store, io_totals, tenant, client } =
         serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
     if store != exports.config.store_name {
         let own_store = &exports.config.store_name;
@@ -211,7 +211,7 @@ async fn attempt_resumption(
                     _ => Failure::Postponed(cause),
                 }
             })?;
-            let export = exports.open_export(disk, options, limits, ExportSource::Resumption).await;
+            let export = exports.open_export(disk, options, limits, ExportSource::Resumption(client)).await;
             export.map_err(postpone_resumption)?.device.add_earlier_totals(io_totals);
             exports.metrics.resumptions.inc();
             Ok(())

@@ -119,6 +119,7 @@ async fn serve_connection(
         }
     };
     let Some((transmission, guard)) = negotiation else { return Ok(None) };
+    export.device.record_new_client();
     let result = transmission::serve_requests(&socket, &export.device, transmission, &shutdown).await;
     if !shutdown.token.is_cancelled() {
         export.device.record_disconnection();

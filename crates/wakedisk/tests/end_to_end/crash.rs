@@ -385,6 +385,20 @@ mod privileged {
     use crate::restart::HostCommand;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn full_tmpfs_fails_the_open_of_an_empty_file_without_a_signal() {
+        let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+        let directory = fixture.cluster.directory().join("host-0/sockets");
+        let _mount = Mount::create(&[&"--types=tmpfs", &"--options=size=2m", &"tmpfs"], &directory);
+        let host = fixture.cluster.add_host(&[]).await.unwrap();
+        let (intact, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
+        host.kill();
+        File::create(directory.join(format!("journals/{:032x}.journal", 1))).unwrap();
+        fs::write(directory.join("filler"), vec![1; 2 * MIB]).unwrap_err();
+        host.restart().await.unwrap();
+        assert_continues(&fixture, &intact).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn full_tmpfs_fails_no_request_and_ends_only_a_guest_that_crashes_before_its_next_flush() {
         let fixture = Fixture::start(StoreKind::DevStore, 0).await;
         let _mount = Mount::create(

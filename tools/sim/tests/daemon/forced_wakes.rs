@@ -182,7 +182,12 @@ async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
         let head = old_engine.hand_over_disk(&name, old_engine.resolve_handover_target(log.id()).await.unwrap()).await;
         let disk = exports.engine.adopt_disk(&name, log, head.unwrap()).await.unwrap();
         let options = SocketOptions::default();
-        assert!(exports.open_export(disk, options, Limits::default(), ExportSource::Resumption).await.is_ok());
+        assert!(
+            exports
+                .open_export(disk, options, Limits::default(), ExportSource::Resumption(Default::default()))
+                .await
+                .is_ok()
+        );
     };
     let request = create_forced_wake(&SleepQuery::default());
     tokio::join!(waker.client.wake_disk("disk", &request), run_at_step(5, hand_over)).0.unwrap();
@@ -250,7 +255,7 @@ async fn forced_wake_waits_for_as_long_as_the_holder_uploads() {
 #[tokio::test(start_paused = true)]
 async fn forced_wake_waits_for_a_holder_with_a_slow_store() {
     let [holder, waker] = start_holder_with_write().await;
-    holder.connection.set_latency(900..901);
+    holder.connection.set_latency(1900..1901);
     force_wake(&waker).await;
     assert!(read_first_block(&waker).await == DATA);
 }
@@ -262,9 +267,10 @@ async fn outage_of_both_hosts_does_not_count_against_the_holder() {
     let interrupt_store = async {
         sleep(Duration::from_secs(1)).await;
         [&holder, &waker].iter().for_each(|host| host.connection.set_interceptor(|_| Some(Fault::LoseRequest)));
-        drop(gate);
         sleep(Duration::from_secs(40)).await;
         [&holder, &waker].iter().for_each(|host| host.connection.clear_interceptor());
+        sleep(Duration::from_secs(15)).await;
+        drop(gate);
     };
     tokio::join!(force_wake(&waker), interrupt_store);
     assert!(read_first_block(&waker).await == DATA);

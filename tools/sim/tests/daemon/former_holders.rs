@@ -552,3 +552,24 @@ async fn request_deadline_fails_no_read_of_a_mappable_file() {
         assert_eq!(tokio::join!(device.read(0, BLOCK_SIZE), end_outage).0.is_ok(), mappable);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resumption_quiesces_a_disk_again_only_if_it_had_no_client() {
+    for is_disconnected in [true, false] {
+        let [crashed, restarted, peer] = Cluster::default().start_hosts().await;
+        let disk = create_written_disk(&crashed).await;
+        let device = crashed.daemon.exports.get_export(disk.name()).unwrap().device.clone();
+        device.flush().await.unwrap();
+        if is_disconnected {
+            device.record_disconnection();
+        }
+        sleep(Duration::from_secs(5)).await;
+        crashed.process.crash();
+        *restarted.socket.journals.lock() = crashed.socket.journals.lock().clone();
+        wakedisk_host::resume_export(&restarted.daemon.exports, disk.attachment_id()).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        restarted.process.crash();
+        wait_for_takeover(&peer).await;
+        assert_eq!(peer.client.list_all_disks().await.unwrap()[0].may_lack_writes, !is_disconnected);
+    }
+}
