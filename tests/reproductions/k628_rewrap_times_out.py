@@ -1,6 +1,6 @@
-"""K628: `tenant rewrap` times out with 24,000 tenants on a store of the standard latency. --control has 60 tenants."""
+"""K628: `tenant rewrap` times out with 32,000 tenants on a store of the standard latency. --control has 60 tenants."""
 
-# requires: seconds=240 cores=4
+# requires: seconds=170 cores=4
 
 import os
 import time
@@ -11,7 +11,7 @@ from harness import run_reproduction
 
 
 def find_bug(is_control: bool) -> tuple[bool, str]:
-    tenant_count = 60 if is_control else 24_000
+    tenant_count = 60 if is_control else 32_000
     with ThreadPoolExecutor(16) as executor, TenantCluster() as cluster:
         host = cluster.start_tenant_host("host")
         paths = [f"/v1/tenants/tenant-{index}" for index in range(tenant_count)]
