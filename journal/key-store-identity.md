@@ -24,8 +24,9 @@ a tenant whose `disable` they have recorded: nothing tells that record from a co
 | The URL and the endpoint | Refuses hosts that have endpoints of their own |
 | **The same, except between hosts that each reach both buckets through one endpoint** | Chosen. Those have the same two buckets, or copies of both |
 
-A key store of 0.5.0 may be shared already, and a rehearsal of the upgrade on a copy comes first. No rule can tell which cluster is the real one. So the first claims it, which
-protects it from later ones, and `destroy` and `rewrap` wait for one `tenant adopt`.
+A key store of 0.5.0 may be shared already, and a rehearsal of the upgrade on a copy comes first. No rule can tell which cluster is the real one. The first design let the first upgraded cluster
+claim it, and held back only `destroy` and `rewrap`. That was a wrong guess: the rehearsal's `disable` ended production's guests ([K798](bugs/k798-copy-claims-key-store.md)). Now nothing but `tenant adopt`
+gives it an owner. That command is also the one point at which no host of 0.5.0 runs and every marker is made current.
 
 ## Moves
 

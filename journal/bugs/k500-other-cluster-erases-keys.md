@@ -6,8 +6,7 @@ backup target accepted its source's key store.
 **Cause.** The bucket named its key store, but the key store named no bucket.
 
 **Fix.** The object `owner` has the cluster's id and the address of its main bucket. Every command checks it, and a cluster binds only to a
-key store that it owns. `tenant adopt --from` transfers it. A key store of 0.5.0 may be shared already, so it needs one `adopt` before
-anything is erased. [The design](../key-store-identity.md) has the options.
+key store that it owns. `tenant adopt --from` transfers it. A key store of 0.5.0 may be shared already, so it needs one `adopt` before anything is disabled or erased. [The design](../key-store-identity.md) has the options.
 
 **Cost.** Four GETs for each check, which a command makes once or twice. One `tenant adopt` after the upgrade.
 

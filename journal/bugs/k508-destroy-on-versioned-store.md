@@ -5,7 +5,7 @@
 **Cause.** Only the manual asked for an unversioned bucket.
 
 **Fix.** `destroy` overwrites a scratch object, and refuses if the store returns its previous version, or forbids reading that. A version id
-alone is no proof, since a store can send one without keeping versions. Versions from before versioning was suspended are not detected.
+alone is no proof, since a store can send one without keeping versions. [K794](k794-suspended-versioning-keeps-keys.md) adds suspended versioning.
 
 **Cost.** One PUT and one DELETE for each `destroy`.
 

@@ -174,6 +174,7 @@ impl Engine {
             config: config.clone(),
             environment: environment.clone(),
             gate: gate.clone(),
+            descriptors: descriptors.clone(),
             keys: keys.clone(),
             listed_tenants: Mutex::default(),
         };

@@ -26,5 +26,7 @@ bitflags::bitflags! {
         const READS_FORMAT_5 = 1;
         /// The host has seen the [`BucketFormat`], and writes every head and descriptor with [`FINALIZED_VERSION`].
         const WRITES_FORMAT_5 = 1 << 1;
+        /// The host records in a tenant's marker what it changes in the key store.
+        const WRITES_TENANT_MARKERS = 1 << 2;
     }
 }

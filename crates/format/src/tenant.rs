@@ -49,6 +49,8 @@ pub struct KeyStoreBinding {
     pub destination: Option<StoreAddresses>,
     /// The copy at `destination` has every key that the markers record.
     pub is_destination_complete: bool,
+    /// That of the last rewrap that has finished, which a copy must not lack.
+    pub rewrap_id: Option<u64>,
 }
 
 /// Names the only cluster that may change a key store.
@@ -58,8 +60,6 @@ pub struct KeyStoreOwner {
     pub nonce: u64,
     pub cluster_id: ClusterId,
     pub addresses: StoreAddresses,
-    /// False if the cluster has claimed a key store of release 0.5.0, which other clusters may use too.
-    pub is_confirmed: bool,
 }
 
 /// What the main bucket records about a tenant. The default, which release 0.5.0 writes, proves only its existence.
@@ -80,6 +80,8 @@ pub struct TenantMarker {
     /// As in [`TenantRecord`].
     pub disabled_at: Option<u64>,
     pub is_destroyed: bool,
+    /// The `disabled_at` of a record without a revision that an `enable` has replaced. It identifies copies of that record.
+    pub ended_disabled_at: Option<u64>,
 }
 
 impl TenantMarker {

@@ -131,7 +131,7 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Overwrites the scratch object `key`, and returns whether the store has kept its previous version.
+    /// Returns whether the bucket keeps previous versions of objects. May overwrite the scratch object `key`.
     async fn test_versioning(&self, _key: &str) -> Result<bool, StoreError> {
         Ok(false)
     }

@@ -109,7 +109,7 @@ fn check_master_key_record(input: &[u8]) -> bool {
         &KeyStoreBinding { store_id: 4, url, destination, ..Default::default() },
         input,
     );
-    let owner = KeyStoreOwner { nonce: 1, cluster_id: 5.into(), addresses, is_confirmed: true };
+    let owner = KeyStoreOwner { nonce: 1, cluster_id: 5.into(), addresses };
     check_object(KEY_STORE_OWNER_KEY, &owner, input);
     let marker = TenantMarker { nonce: 1, id: Some(KeyId(2)), key_id: Some(KeyId(3)), ..Default::default() };
     check_object("tenants/acme", &marker, input);

@@ -41,8 +41,8 @@ impl FormatGate {
     /// Returns the flags that this host publishes in its descriptor.
     pub fn get_features(&self) -> Features {
         match self.get_known_stage() {
-            FormatStage::Compatible => Features::READS_FORMAT_5,
-            _ => Features::READS_FORMAT_5 | Features::WRITES_FORMAT_5,
+            FormatStage::Compatible => Features::READS_FORMAT_5 | Features::WRITES_TENANT_MARKERS,
+            _ => Features::READS_FORMAT_5 | Features::WRITES_TENANT_MARKERS | Features::WRITES_FORMAT_5,
         }
     }
 

@@ -17,7 +17,7 @@ use super::key_store::COMMAND_TIMEOUT;
 use super::main_objects::update_main_object;
 use super::markers::{add_key, check_keys, find_key_index, require_record, resolve_state};
 use super::provider::{KeyProvider, MAX_RECORD_AGE};
-use crate::bucket::FormatGate;
+use crate::bucket::{DescriptorStore, FormatGate};
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 
@@ -30,6 +30,7 @@ pub struct TenantAdmin {
     pub(crate) config: Arc<EngineConfig>,
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) gate: Arc<FormatGate>,
+    pub(crate) descriptors: Arc<DescriptorStore>,
     pub keys: Arc<KeyProvider>,
     /// Saves a listing the reads of each tenant whose ETags are unchanged.
     pub(crate) listed_tenants: Mutex<BTreeMap<TenantName, (TenantETags, TenantInfo)>>,
@@ -201,6 +202,8 @@ impl TenantAdmin {
             let current_keys = if check_keys(name, old.as_ref(), &keys).is_ok() { &keys[..] } else { &[] };
             let mut marker = add_key(old, &record, current_keys, record.active_key_index);
             edit(&mut marker, &record)?;
+            // The marker takes effect by itself, so a host that may only read the key store must not write it.
+            stores.key_store.probe_once().await?;
             if effect == Effect::ErasesKeys {
                 stores.key_store.refuse_versioning().await?;
             }
@@ -246,6 +249,8 @@ impl TenantAdmin {
         let enable = |marker: &mut TenantMarker, record: &TenantRecord| {
             refuse_destroyed_tenant(name, Some(marker), record)?;
             marker.disabled_at = None;
+            marker.ended_disabled_at =
+                record.disabled_at.filter(|_| record.revision.is_none()).or(marker.ended_disabled_at);
             Ok(())
         };
         let info = self.change_state(name, Effect::ChangesState, enable).await?;

@@ -2,10 +2,13 @@
 
 use std::future::ready;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_format::{
-    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, KeyStoreOwner, TenantMarker, TenantName, TenantState,
+    Features, KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyId, KeyStoreBinding, KeyStoreOwner, LogState,
+    MasterKeyRecord, TenantMarker, TenantName, TenantState,
 };
+use wakedisk_store::Class;
 
 use super::admin::TenantAdmin;
 use super::binding::{BoundStores, Effect, format_key_store_address, format_store_address};
@@ -25,7 +28,7 @@ pub struct AdoptionReport {
 impl BoundStores {
     /// Fails if this host's key store lacks a key of `name`. Rule `FenceMarkersBeforeMove`: it rewrites the marker, so that
     /// no command that was authorized earlier can record another key.
-    async fn verify_tenant(&self, name: TenantName) -> Result<()> {
+    async fn verify_tenant(&self, name: TenantName, master: &MasterKeyRecord) -> Result<()> {
         let name = &name;
         let verify_record = |marker: Option<TenantMarker>| async move {
             let marker = marker.ok_or_else(|| describe_absent_tenant(name))?;
@@ -34,6 +37,10 @@ impl BoundStores {
             }
             let record = self.read_record(name, Some(&marker)).await?;
             let keys = self.unwrap_current_keys(name, Some(&marker), &record)?;
+            let is_retired = |id: &KeyId| *id != master.key_id && !master.previous_key_ids.contains(id);
+            if let Some(id) = record.get_master_key_id().filter(is_retired) {
+                return Err(EngineError::KeyUnavailable(format!("tenant {name} has the retired master key {id}")));
+            }
             Ok(add_key(Some(marker), &record, &keys, record.active_key_index))
         };
         match self.rewrite_marker(name, verify_record).await {
@@ -42,10 +49,21 @@ impl BoundStores {
         }
     }
 
-    /// Fails unless this host's key store has every key that the main bucket records for `names`.
-    async fn verify_tenants(&self, names: Vec<TenantName>) -> Result<()> {
-        let checks = stream::iter(names).map(|name| self.verify_tenant(name)).buffer_unordered(CONCURRENT_RECORD_COUNT);
-        checks.boxed().try_collect().await.map_err(|error| match error {
+    /// Fails unless this host's key store has the last rewrap, and every key that the main bucket records for `names`.
+    async fn verify_tenants(&self, binding: Option<&KeyStoreBinding>, names: Vec<TenantName>) -> Result<()> {
+        let verify_records = async {
+            let rewrap_id = binding.and_then(|binding| binding.rewrap_id);
+            let has_rewrap = |master: &MasterKeyRecord| {
+                rewrap_id.is_none() || master.rewrap_id == rewrap_id && master.previous_key_ids.is_empty()
+            };
+            let cause =
+                "it lacks the end of the last `tenant rewrap`, which must have succeeded before the copy is made";
+            let master = self.key_store.read_master_record(COMMAND_TIMEOUT).await?.filter(has_rewrap);
+            let master = &master.ok_or_else(|| EngineError::KeyUnavailable(cause.to_owned()))?;
+            let checks = stream::iter(names).map(|name| self.verify_tenant(name, master));
+            checks.buffer_unordered(CONCURRENT_RECORD_COUNT).boxed().try_collect::<()>().await
+        };
+        verify_records.await.map_err(|error| match error {
             EngineError::KeyUnavailable(cause) => EngineError::KeyUnavailable(format!(
                 "--key-store {} is an incomplete copy of this cluster's key store, so copy that again, and do not delete \
                  it: {cause}",
@@ -73,7 +91,7 @@ impl BoundStores {
                 key_store = format_key_store_address(&self.addresses),
                 "this host has a copy of the key store, so tenants cannot be changed until `wakedisk tenant adopt`"
             );
-            self.verify_tenants(self.list_markers().await.into_keys().collect()).await?;
+            self.verify_tenants(Some(&suspended), self.list_markers().await.into_keys().collect()).await?;
             self.edit_binding(|binding| binding.is_destination_complete |= *binding == suspended).await?;
         }
         Ok(())
@@ -93,7 +111,7 @@ impl TenantAdmin {
             (None, None) => stores.authorize_command(Effect::AddsKey).await?,
         };
         key_store.check_master_keys(&record)?;
-        let own = &stores.build_owner(true).await?;
+        let own = &stores.build_owner().await?;
         let check_previous_owner = |owner: Option<&KeyStoreOwner>| {
             // The owner of a copy at another URL names the original. Another endpoint may lead to the original itself.
             let Some(owner) = owner.filter(|owner| owner.addresses.key_store_url == addresses.key_store_url) else {
@@ -106,7 +124,19 @@ impl TenantAdmin {
                 false => stores.check_owner(owner, own, Effect::ChangesState),
             }
         };
-        check_previous_owner(key_store.read_value(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await?.as_ref())?;
+        let owner = key_store.read_value(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await?;
+        check_previous_owner(owner.as_ref())?;
+        self.refuse_previous_release().await?;
+        if let Some(binding) = binding.as_ref().filter(|binding| owner.is_none() && !stores.is_bound_copy(binding)) {
+            return Err(EngineError::Conflict(format!(
+                "the key store {} was copied before an adoption, so it may lack keys that release 0.5.0 has created in {}. \
+                 Do not delete that: run `wakedisk tenant adopt` on a host that has it, copy it again, and repeat this \
+                 command. If no host of this cluster has used it since the copy was made, instead delete \
+                 {KEY_STORE_BINDING_KEY} in the main bucket, and repeat this command",
+                format_key_store_address(addresses),
+                binding.url
+            )));
+        }
 
         if binding.is_some() {
             stores.announce_copy().await?;
@@ -114,10 +144,12 @@ impl TenantAdmin {
         let suspended = stores.read_binding().await?;
         if suspended.as_ref().is_some_and(|binding| !stores.is_bound_copy(binding)) {
             // The copy may have changed since it was announced.
-            stores.verify_tenants(self.list_all_tenants().await?.unreadable_names).await?;
+            stores.verify_tenants(suspended.as_ref(), self.list_all_tenants().await?.unreadable_names).await?;
         } else if suspended.is_none() {
-            stores.verify_tenants(stores.list_markers().await.into_keys().collect()).await?;
+            stores.verify_tenants(None, stores.list_markers().await.into_keys().collect()).await?;
         }
+        let refreshes = stream::iter(stores.list_markers().await.into_keys()).map(|name| stores.refresh_marker(name));
+        refreshes.buffer_unordered(CONCURRENT_RECORD_COUNT).boxed().try_collect::<()>().await?;
         let replace_owner = |old: Option<KeyStoreOwner>| {
             let new = KeyStoreOwner { nonce: stores.generate_nonce(), ..own.clone() };
             ready(check_previous_owner(old.as_ref()).map(|()| new))
@@ -132,7 +164,8 @@ impl TenantAdmin {
                 stores.is_bound_copy(old) || stores.is_destination(old) && old.is_destination_complete
             };
             let is_expected = old.as_ref().map_or(suspended.is_none(), is_verified);
-            ready(is_expected.then(|| new.clone()).ok_or_else(describe_race))
+            let rewrap_id = old.and_then(|old| old.rewrap_id);
+            ready(is_expected.then(|| KeyStoreBinding { rewrap_id, ..new.clone() }).ok_or_else(describe_race))
         };
         update_main_object(&stores.main_store, KEY_STORE_BINDING_KEY, replace_binding).await?;
         // This cluster's markers say nothing about what another cluster has done with the key store.
@@ -145,6 +178,21 @@ impl TenantAdmin {
             }
         }
         Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
+    }
+
+    /// Fails while a host runs whose commands change the key store without the markers.
+    async fn refuse_previous_release(&self) -> Result<()> {
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let reads = log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id));
+        let mut logs = try_join_all(reads).await?.into_iter().flatten().map(|stored| stored.descriptor);
+        match logs.find(|log| log.state == LogState::Active && !log.features.contains(Features::WRITES_TENANT_MARKERS))
+        {
+            None => Ok(()),
+            Some(log) => Err(EngineError::Conflict(format!(
+                "host {} runs release {}, which can change the key store without a record in the main bucket: upgrade it first",
+                log.host_name, log.host_version
+            ))),
+        }
     }
 
     /// Returns all pages as one. A repetition reads only the tenants that have changed.

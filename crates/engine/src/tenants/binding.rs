@@ -146,12 +146,13 @@ impl BoundStores {
         if !self.is_bound_copy(&binding) {
             return self.announce_copy().await;
         }
-        let result = self.upgrade_markers().await;
         if binding.addresses.is_none() {
-            // A host that may only read the key store leaves the claim to another.
-            drop(self.authorize_command(Effect::AddsKey).await);
+            let add_addresses = |binding: &mut KeyStoreBinding| {
+                binding.addresses.get_or_insert_with(|| self.addresses.clone());
+            };
+            self.edit_binding(add_addresses).await?;
         }
-        result
+        self.upgrade_markers().await
     }
 
     pub(super) async fn read_binding(&self) -> Result<Option<KeyStoreBinding>> {
@@ -182,9 +183,9 @@ impl BoundStores {
         }
     }
 
-    pub(super) async fn build_owner(&self, is_confirmed: bool) -> Result<KeyStoreOwner> {
+    pub(super) async fn build_owner(&self) -> Result<KeyStoreOwner> {
         let cluster_id = read_or_create_cluster_id(&self.main_store).await?;
-        Ok(KeyStoreOwner { nonce: self.generate_nonce(), cluster_id, addresses: self.addresses.clone(), is_confirmed })
+        Ok(KeyStoreOwner { nonce: self.generate_nonce(), cluster_id, addresses: self.addresses.clone() })
     }
 
     pub(super) fn is_bound_copy(&self, binding: &KeyStoreBinding) -> bool {
@@ -206,7 +207,7 @@ impl BoundStores {
             return Ok((binding, record));
         }
         // The owner precedes the record, so a record without one is that of release 0.5.0.
-        let (own, is_new) = (self.build_owner(true).await?, record.is_none());
+        let (own, is_new) = (self.build_owner().await?, record.is_none());
         let create_owner = |old: Option<KeyStoreOwner>| {
             ready(old.or_else(|| is_new.then(|| own.clone())).ok_or_else(|| self.describe_unknown_owner()))
         };
@@ -264,8 +265,8 @@ impl BoundStores {
 
     fn describe_unknown_owner(&self) -> EngineError {
         EngineError::Conflict(format!(
-            "the key store {} has no confirmed owner, so another cluster may use it. If no other does, run `wakedisk tenant \
-             adopt` in this one",
+            "the key store {} has no owner, so another cluster may use it. If no other does, run `wakedisk tenant adopt` \
+             in this one, once no host of release 0.5.0 remains. Until then, those hosts accept the command",
             format_key_store_address(&self.addresses)
         ))
     }
@@ -279,8 +280,7 @@ impl BoundStores {
         let is_owner = (owner.cluster_id, &expected.store_url) == (own.cluster_id, &actual.store_url)
             && (has_same_endpoint || effect == Effect::AddsKey);
         if is_owner {
-            let is_allowed = owner.is_confirmed || effect < Effect::ErasesKeys;
-            return if is_allowed { Ok(()) } else { Err(self.describe_unknown_owner()) };
+            return Ok(());
         }
         let remedy = match expected.key_store_url == actual.key_store_url {
             true => format!(
@@ -301,7 +301,7 @@ impl BoundStores {
     }
 
     /// Rule `WriteOnlyBoundCopy`.
-    fn check_copy(&self, binding: &KeyStoreBinding) -> Result<()> {
+    pub(super) fn check_copy(&self, binding: &KeyStoreBinding) -> Result<()> {
         let other = binding.destination.as_ref().or((!self.is_bound_copy(binding)).then_some(&self.addresses));
         let Some(other) = other else { return Ok(()) };
         Err(EngineError::Conflict(format!(
@@ -314,18 +314,15 @@ impl BoundStores {
 
     /// Fails unless this host may run a command with `effect`, and has all master keys. Returns their record.
     pub(super) async fn authorize_command(&self, effect: Effect) -> Result<MasterKeyRecord> {
-        let ((binding, record), own) = try_join!(self.bind_store(), self.build_owner(false))?;
+        let ((binding, record), own) = try_join!(self.bind_store(), self.build_owner())?;
         let record = self.verify_record(&binding, record)?;
         self.key_store.check_master_keys(&record)?;
         self.check_copy(&binding)?;
-        // The first cluster that is bound to a key store of release 0.5.0 claims it.
-        let claim_store = |old: Option<KeyStoreOwner>| ready(Ok(old.unwrap_or_else(|| own.clone())));
-        self.check_owner(&self.key_store.update_object(KEY_STORE_OWNER_KEY, claim_store).await?, &own, effect)?;
-        if binding.addresses.is_none() {
-            let add_addresses = |binding: &mut KeyStoreBinding| {
-                binding.addresses.get_or_insert_with(|| self.addresses.clone());
-            };
-            self.check_copy(&self.edit_binding(add_addresses).await?)?;
+        // Any cluster that is bound to a key store of release 0.5.0 may be a copy of the real one.
+        match self.key_store.read_value(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await? {
+            Some(owner) => self.check_owner(&owner, &own, effect)?,
+            None if effect > Effect::AddsKey => return Err(self.describe_unknown_owner()),
+            None => {}
         }
         Ok(record)
     }

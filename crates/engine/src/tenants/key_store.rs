@@ -210,14 +210,14 @@ impl KeyStore {
         match read_with_retries(COMMAND_TIMEOUT, test_versioning).await.map_err(describe_failure)? {
             false => Ok(()),
             true => Err(EngineError::Conflict(
-                "the key store's bucket is versioned, so previous versions would keep the keys. Copy the key store to an \
+                "the key store's bucket is versioned, or has been, so previous versions would keep the keys. Copy the key store to an \
                  unversioned bucket, run `wakedisk tenant adopt`, and delete every version in the previous bucket"
                     .to_owned(),
             )),
         }
     }
 
-    async fn probe_once(&self) -> Result<()> {
+    pub(super) async fn probe_once(&self) -> Result<()> {
         let probe = || async { probe_store(&*self.backend, &*self.environment).await.map(drop) };
         let result = self.is_probed.get_or_try_init(probe).await;
         result.copied().map_err(|error| EngineError::Store(format!("this host cannot write to the key store: {error}")))

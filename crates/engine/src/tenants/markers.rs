@@ -70,7 +70,10 @@ pub(super) fn check_keys(name: &TenantName, marker: Option<&TenantMarker>, keys:
 /// Rule `MarkerDecidesState`. A record that is not provably older than `marker` can restrict the state further.
 pub(super) fn resolve_state(marker: Option<&TenantMarker>, record: &TenantRecord) -> TenantState {
     let Some(marker) = marker else { return record.state };
-    let is_older = record.revision.is_some_and(|revision| revision < marker.revision);
+    let is_older = match record.revision {
+        Some(revision) => revision < marker.revision,
+        None => record.disabled_at.is_some() && record.disabled_at == marker.ended_disabled_at,
+    };
     match is_older && record.state != TenantState::Destroyed {
         true => marker.get_state(),
         false => marker.get_state().max(record.state),
@@ -78,7 +81,7 @@ pub(super) fn resolve_state(marker: Option<&TenantMarker>, record: &TenantRecord
 }
 
 /// Returns `marker` with the key at `index` of `keys`, which are those of `record` and have passed [`check_keys`].
-/// A marker without an id also takes the record's state.
+/// A marker without an id also takes the record's state, unless release 0.5.0 can still enable the tenant.
 pub(super) fn add_key(
     marker: Option<TenantMarker>,
     record: &TenantRecord,
@@ -88,7 +91,7 @@ pub(super) fn add_key(
     let mut marker = marker.filter(|marker| marker.id.is_some()).unwrap_or_else(|| TenantMarker {
         id: Some(record.id),
         revision: record.revision.unwrap_or(0),
-        disabled_at: record.disabled_at,
+        disabled_at: record.disabled_at.filter(|_| record.revision.is_some()),
         is_destroyed: record.state == TenantState::Destroyed,
         ..TenantMarker::default()
     });
@@ -158,6 +161,25 @@ impl BoundStores {
             Ok(if old.as_ref() == Some(&new) { new } else { TenantMarker { nonce: self.generate_nonce(), ..new } })
         };
         update_main_object(&self.main_store, &format_tenant_key(name), |old| ready(add_active_key(old))).await
+    }
+
+    /// Records the keys and the state that release 0.5.0 has given `name`. Skips a record that is lost or outdated.
+    pub(super) async fn refresh_marker(&self, name: TenantName) -> Result<()> {
+        let name = &name;
+        let copy_record = |old: Option<TenantMarker>| async move {
+            let record = self.read_record(name, old.as_ref()).await?;
+            let keys = self.unwrap_current_keys(name, old.as_ref(), &record)?;
+            let mut new = add_key(old.clone(), &record, &keys, record.active_key_index);
+            if record.revision.is_none() && resolve_state(Some(&new), &record) != TenantState::Enabled {
+                new.disabled_at = new.disabled_at.or(record.disabled_at);
+                new.is_destroyed |= record.state == TenantState::Destroyed;
+            }
+            Ok(if old.as_ref() == Some(&new) { new } else { TenantMarker { nonce: self.generate_nonce(), ..new } })
+        };
+        match update_main_object(&self.main_store, &format_tenant_key(name), copy_record).await {
+            Ok(_) | Err(EngineError::NotFound(_) | EngineError::KeyUnavailable(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the name of each marker, with its size if the store lists that.

@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use az::StrictAs;
 use futures::{StreamExt, stream};
 use wakedisk_format::{
-    KeyId, MASTER_KEY_RECORD_KEY, MasterKeyRecord, TenantMarker, TenantName, TenantRecord, TenantState,
-    format_tenant_key,
+    KeyId, KeyStoreBinding, MASTER_KEY_RECORD_KEY, MasterKeyRecord, TenantMarker, TenantName, TenantRecord,
+    TenantState, format_tenant_key,
 };
 
 use super::admin::TenantAdmin;
@@ -131,6 +131,13 @@ impl TenantAdmin {
         }
         stores.authorize_command(Effect::ErasesKeys).await?;
         stores.swap_master_record(&begun, &MasterKeyRecord { previous_key_ids: Vec::new(), ..begun.clone() }).await?;
+        // A move that begins later refuses a copy without this rewrap. One that has begun makes it fail.
+        let record_rewrap = |binding: &mut KeyStoreBinding| {
+            if stores.check_copy(binding).is_ok() {
+                binding.rewrap_id = begun.rewrap_id;
+            }
+        };
+        stores.check_copy(&stores.edit_binding(record_rewrap).await?)?;
         Ok(RewrapReport { master_key_id, rewrapped_count })
     }
 }

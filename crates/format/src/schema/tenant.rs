@@ -25,7 +25,6 @@ define_message!(KeyStoreOwner => KeyStoreOwnerMessage {
     #[prost(fixed64, tag = "1")] nonce: u64,
     #[prost(bytes = "vec", tag = "2")] cluster_id: Vec<u8>,
     #[prost(message, optional, tag = "3")] addresses: Option<StoreAddressesMessage>,
-    #[prost(bool, tag = "4")] is_confirmed: bool,
 });
 
 define_message!(TenantMarker => TenantMarkerMessage {
@@ -37,6 +36,7 @@ define_message!(TenantMarker => TenantMarkerMessage {
     #[prost(uint64, tag = "6")] revision: u64,
     #[prost(uint64, optional, tag = "7")] disabled_at: Option<u64>,
     #[prost(bool, tag = "8")] is_destroyed: bool,
+    #[prost(uint64, optional, tag = "9")] ended_disabled_at: Option<u64>,
 });
 
 define_message!(KeyStoreBinding => KeyStoreBindingMessage {
@@ -46,6 +46,7 @@ define_message!(KeyStoreBinding => KeyStoreBindingMessage {
     #[prost(message, optional, tag = "4")] addresses: Option<StoreAddressesMessage>,
     #[prost(message, optional, tag = "5")] destination: Option<StoreAddressesMessage>,
     #[prost(bool, tag = "6")] is_destination_complete: bool,
+    #[prost(fixed64, optional, tag = "7")] rewrap_id: Option<u64>,
 });
 
 define_message!(TenantRecord => TenantMessage {

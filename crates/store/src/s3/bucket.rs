@@ -125,6 +125,17 @@ impl Bucket {
 
     /// See [`crate::Backend::test_versioning`]. Some stores return a version id although they keep only one version.
     pub async fn test_versioning(&self, key: &str) -> Result<bool, StoreError> {
+        // A bucket whose versioning is suspended keeps its earlier versions. This request may be forbidden or unknown.
+        let request = self.build_request(Method::GET, None, &[("versioning", Some(""))]);
+        let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
+        let (status, document) = (response.status(), String::from_utf8_lossy(response.body()));
+        if status.is_success()
+            && [">Enabled</Status>", ">Suspended</Status>"].iter().any(|text| document.contains(text))
+        {
+            return Ok(true);
+        } else if status.as_u16() == 429 || status.is_server_error() && status.as_u16() != 501 {
+            return Err(StoreError::Unavailable(format!("GetBucketVersioning returned status {status}")));
+        }
         let write_body = async |body: &'static str| {
             let checksum = compute_checksum(&[body.into()]);
             let response = self.send_put(key, body.into(), &checksum, &[]).await?;

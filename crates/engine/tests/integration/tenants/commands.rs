@@ -210,6 +210,7 @@ async fn host_that_may_only_read_the_key_store_serves_disks() {
     let error = host.engine.tenants.create_tenant(&parse_name("acme"), false, None).await.unwrap_err().to_string();
     assert!(error.contains("cannot write to the key store") && error.contains("AccessDenied"), "error={error}");
     admin.create_tenant("acme", false).await;
+    host.engine.tenants.disable_tenant(&parse_name("acme")).await.unwrap_err();
     host.create_tenant_disk("disk", Some("acme")).await.unwrap();
     cluster.assert_content("disk", &host.update_disk("disk", &Image::default(), 0..8).await).await;
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use wakedisk_engine::{TenantState, WakeMode};
+use wakedisk_format::{Features, LogDescriptor, decode_object, encode_object};
 use wakedisk_test_support::{MemoryStore, Method};
 
 use super::binding::{create_filled_cluster, replace_key_store, try_start_host};
@@ -62,20 +63,58 @@ async fn key_store_of_the_previous_release_is_erased_only_after_an_adoption() {
     let ((cluster, image), name) = (create_filled_cluster(0).await, parse_name("acme"));
     downgrade_objects(&cluster);
     let empty = share_key_store(&cluster, MemoryStore::new(), ("new", "")).start_host().await;
-    assert_conflict(empty.engine.tenants.create_tenant(&name, false, None).await, "no confirmed owner");
+    assert_conflict(empty.engine.tenants.create_tenant(&name, false, None).await, "has no owner");
     let copy = share_key_store(&cluster, cluster.store.copy(), ("copy", ""));
+
+    let rehearsal = copy.start_host().await;
+    sleep_seconds(5).await;
+    assert_conflict(rehearsal.engine.tenants.disable_tenant(&name).await, "has no owner");
+    assert_conflict(rehearsal.engine.tenants.rewrap_tenants().await, "has no owner");
 
     let host = start_host_without_delay(&cluster).await;
     let tenants = &host.engine.tenants;
-    sleep_seconds(5).await;
-    assert_conflict(copy.start_host().await.engine.tenants.disable_tenant(&name).await, "belongs to the cluster");
     cluster.assert_content("acme", &image).await;
-    tenants.rotate_key(&name).await.unwrap();
-    let id = tenants.disable_tenant(&name).await.unwrap().id;
-    assert_conflict(tenants.destroy_tenant(&name, id).await, "no confirmed owner");
-    assert_conflict(tenants.rewrap_tenants().await, "no confirmed owner");
+    let id = tenants.rotate_key(&name).await.unwrap().id;
+    assert_conflict(tenants.destroy_tenant(&name, id).await, "has no owner");
     tenants.adopt_key_store(None).await.unwrap();
+    assert_conflict(rehearsal.engine.tenants.disable_tenant(&name).await, "belongs to the cluster");
+    tenants.disable_tenant(&name).await.unwrap();
     tenants.destroy_tenant(&name, id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_the_previous_release_may_have_outdated_is_not_adopted() {
+    let cluster = create_filled_cluster(0).await.0;
+    downgrade_objects(&cluster);
+    let (old, stopped) = (cluster.start_host().await, cluster.start_host().await);
+    let moved = replace_key_store(&cluster, cluster.key_store.copy(), "moved");
+    let new = moved.start_host().await;
+    assert_conflict(new.engine.tenants.adopt_key_store(None).await, "was copied before an adoption");
+
+    let key = format!("logs/{}/descriptor", stopped.engine.get_receiving_log().await.id());
+    stopped.process.crash();
+    sleep_seconds(1).await;
+    let descriptor: LogDescriptor = decode_object(&key, &cluster.store.get_object(&key).unwrap()).unwrap();
+    let features = descriptor.features - Features::WRITES_TENANT_MARKERS;
+    cluster.store.set_object(&key, Some(encode_object(&key, &LogDescriptor { features, ..descriptor })));
+    assert_conflict(old.engine.tenants.adopt_key_store(None).await, "upgrade it first");
+    sleep_seconds(100).await;
+    old.engine.tenants.adopt_key_store(None).await.unwrap();
+    moved.key_store.exchange_objects(&cluster.key_store.copy());
+    new.engine.tenants.adopt_key_store(None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_lacks_a_rewrap_is_refused() {
+    let cluster = super::commands::change_master_keys(&create_filled_cluster(0).await.0, &[2, 1]);
+    let (host, outdated) = (cluster.start_host().await, cluster.key_store.copy());
+    host.engine.tenants.rewrap_tenants().await.unwrap();
+    let mixed = cluster.key_store.copy();
+    mixed.set_object("tenants/acme", outdated.get_object("tenants/acme"));
+    for (copy, cause) in [(outdated, "the last `tenant rewrap`"), (mixed, "the retired master key")] {
+        let moved = Cluster { master_keys: vec![2, 1], ..replace_key_store(&cluster, copy, "moved") };
+        assert_key_unavailable(try_start_host(&moved).await, cause);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_engine::{TenantState, WakeMode};
 use wakedisk_format::{
-    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, Marker, decode_object, encode_object,
+    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, Marker, TenantRecord, decode_object, encode_object,
 };
 
 use super::binding::create_filled_cluster;
@@ -13,6 +13,12 @@ use super::{assert_conflict, assert_key_unavailable, flush_blocks};
 use crate::fixture::{Cluster, parse_name, sleep_seconds};
 
 const RECORD_KEY: &str = "tenants/acme";
+
+/// Makes the record at `key` one that release 0.5.0 has written.
+fn remove_revision(cluster: &Cluster, key: &str) {
+    let record: TenantRecord = decode_object(key, &cluster.key_store.get_object(key).unwrap()).unwrap();
+    cluster.key_store.set_object(key, Some(encode_object(key, &TenantRecord { revision: None, ..record })));
+}
 
 /// Removes what release 0.5.0 does not write.
 pub(super) fn downgrade_objects(cluster: &Cluster) {
@@ -23,6 +29,7 @@ pub(super) fn downgrade_objects(cluster: &Cluster) {
     cluster.key_store.set_object(KEY_STORE_OWNER_KEY, None);
     for key in cluster.store.list_keys("tenants/") {
         cluster.store.set_object(&key, Some(encode_object(&key, &Marker)));
+        remove_revision(cluster, &key);
     }
 }
 
@@ -135,4 +142,28 @@ async fn rewrap_fails_if_its_swap_lands_on_a_record_that_was_rolled_back() {
         gate.open();
     };
     assert_key_unavailable(tokio::join!(host.engine.tenants.rewrap_tenants(), roll_back_rotation).0, "is outdated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn adoption_records_what_the_previous_release_has_changed_during_the_upgrade() {
+    let (cluster, name) = (create_filled_cluster(0).await.0, parse_name("acme"));
+    let host = cluster.start_host().await;
+    sleep_seconds(100).await;
+    let (tenants, marker) = (&host.engine.tenants, cluster.store.get_object(RECORD_KEY));
+    let outdated = cluster.key_store.get_object(RECORD_KEY);
+    tenants.rotate_key(&name).await.unwrap();
+    tenants.disable_tenant(&name).await.unwrap();
+    cluster.store.set_object(RECORD_KEY, marker);
+    remove_revision(&cluster, RECORD_KEY);
+    let disabled = cluster.key_store.get_object(RECORD_KEY);
+    tenants.adopt_key_store(None).await.unwrap();
+
+    cluster.key_store.set_object(RECORD_KEY, outdated);
+    assert_key_unavailable(tenants.rewrap_tenants().await, "is outdated");
+    assert_key_unavailable(host.engine.wake_disk(&name, WakeMode::Normal).await, "is disabled");
+    cluster.key_store.set_object(RECORD_KEY, disabled.clone());
+    tenants.enable_tenant(&name).await.unwrap();
+    cluster.key_store.set_object(RECORD_KEY, disabled);
+    sleep_seconds(3).await;
+    host.wake_disk("acme").await;
 }
