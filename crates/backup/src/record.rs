@@ -182,7 +182,9 @@ impl BackupRecord {
 
     /// Requires a tombstone at the source, or an operator's acceptance.
     pub fn mark_deleted(&mut self, now: &ClockTime) {
-        self.deleted_at.get_or_insert(now.get_unix_seconds_ceiling());
+        // A source of release 0.5.0 could not confirm the deletion when a pass first saw it.
+        let first_absence = self.missing_since.filter(|_| !self.lacks_tombstone);
+        self.deleted_at.get_or_insert(first_absence.unwrap_or(now.get_unix_seconds_ceiling()));
         now.ensure_timer(&mut self.deletion_timer);
         (self.missing_since, self.fingerprint) = (None, None);
         self.cancel_transfer();

@@ -163,8 +163,12 @@ async fn keeps_what_a_source_of_the_previous_release_lacks_until_its_upgrade() {
     let report = pair.try_run_backup().await;
     assert_eq!((report.behind_count, report.unconfirmed_count), (0, 1));
 
+    let request = BackupRestoreRequest { at: Some(pair.get_unix_seconds()), skip_deleted: true, ..Default::default() };
     pair.source_cluster.pass_listener("host-0", &upgraded_host);
-    sleep(13 * MINUTE).await;
+    sleep(9 * MINUTE).await;
+    assert_eq!(pair.target().client.restore_backup("disk", &request).await.unwrap_err().kind, ErrorKind::NotFound);
+    pair.assert_points("disk", &[&expected]).await;
+    sleep(4 * MINUTE).await;
     assert_eq!(pair.list_replicas().await, [""; 0]);
 }
 
