@@ -1,4 +1,6 @@
-"""K810: `wake --force --timeout 25s` never takes a disk from a holder whose uploads fail, however often it is repeated. The store answers the holder's PUTs of packs with 500, so its sleep cannot finish.
+"""K810: `wake --force --timeout 25s` never takes a disk from a holder whose uploads fail, however often it is repeated.
+
+The store answers the holder's PUTs of packs with 500, so its sleep cannot finish.
 With `--log-servers`, the holder has log servers and is cut off from the whole bucket instead, and the timeout is 15 s.
 The control has the default timeout.
 """
@@ -8,6 +10,9 @@ The control has the default timeout.
 import os
 import sys
 import time
+
+from deployment import Deployment
+from harness import MIB, TOKEN, NbdClient, run_reproduction
 
 HAS_LOG_SERVERS = "--log-servers" in sys.argv
 TEST_SECONDS = 45 if HAS_LOG_SERVERS else 80
