@@ -197,7 +197,9 @@ impl<'a> AwakeDiskCollector<'a> {
         let now = collector.environment.get_unix_time();
         let expiry_delay =
             protocol::head::find_next_expiry(head).map(|time| Duration::from_secs(time).saturating_sub(now));
-        let is_idle = !may_have_work && follow_up.is_empty() && collector.is_queue_complete();
+        // A snapshot can become due after the collection has looked for expired ones.
+        let has_work = may_have_work || !follow_up.is_empty() || expiry_delay == Some(Duration::ZERO);
+        let is_idle = !has_work && collector.is_queue_complete();
         let interval = if is_idle { audit_interval.max(pass_interval) } else { pass_interval };
         expiry_delay.filter(|delay| !delay.is_zero()).map_or(interval, |delay| delay.min(interval))
     }

@@ -38,6 +38,7 @@ impl<'a> GcContext<'a> {
                 break;
             }
             entries = stream::iter(affected_disks).map(|key| GcEntry::from_key(&key)).boxed();
+            self.is_affected_disk = true;
             // The holder of an affected disk may not know of the packs that it has just inherited.
             self.scope = if self.scope == Scope::Scan { Scope::Entry } else { self.scope };
         }

@@ -269,6 +269,8 @@ struct GcContext<'a> {
     scope: Scope,
     /// Whether merges and compactions are reported instead of run.
     is_maintenance_deferred: bool,
+    /// The examination of another disk has led to this one, and no late upload.
+    is_affected_disk: bool,
     /// The boot time before the first request on which its swaps rely.
     start_time: Duration,
     /// Receives the figures besides the host's totals.
@@ -287,6 +289,7 @@ impl<'a> GcContext<'a> {
             is_rate_limited: true,
             scope: Scope::Entry,
             is_maintenance_deferred: false,
+            is_affected_disk: false,
             start_time,
             report: None,
             job: None,

@@ -44,6 +44,7 @@ impl GcContext<'_> {
             && let Ok(current) = self.collector.heads.resolve_head(self.get_requester(), key).await
             && current.head.state == DiskState::Deleted
         {
+            self.collector.request_collection(&current.key);
             outcome.affected_disks.push(current.key);
         }
         if let Err(error) = result {
@@ -146,7 +147,9 @@ impl GcContext<'_> {
             if role != SuccessorRole::Released {
                 // A transfer does not change the successor's head, and the host that made it may have stopped since.
                 if is_successor_followed || role == SuccessorRole::OwnsPacks {
-                    let owner = self.follow_successors(stored, role == SuccessorRole::OwnsPacks).await?;
+                    let owner = self
+                        .follow_successors(stored, role == SuccessorRole::OwnsPacks && !self.is_affected_disk)
+                        .await?;
                     outcome.owner = owner.filter(|_| is_successor_followed || self.scope == Scope::Scan);
                 }
                 outcome.is_settled = true;

@@ -50,11 +50,15 @@ impl GcContext<'_> {
         Ok(packs.find(|pack| pack.disk_id == disk_id).copied())
     }
 
-    /// Returns the key of the disk that owns the packs of the tombstone `stored`. If `has_packs`, also deletes those that
+    /// Returns the key of the disk that owns the packs of the tombstone `stored`. If `may_have_late_packs`, also deletes those that
     /// this disk cannot find.
-    pub(super) async fn follow_successors(self, stored: &StoredHead, has_packs: bool) -> Result<Option<DiskKey>> {
+    pub(super) async fn follow_successors(
+        self,
+        stored: &StoredHead,
+        may_have_late_packs: bool,
+    ) -> Result<Option<DiskKey>> {
         let Some(owner) = self.find_owner(stored).await? else { return Ok(None) };
-        if has_packs
+        if may_have_late_packs
             && owner.head.is_pin_needed()
             && !matches!(owner.head.state, DiskState::Moved | DiskState::Creating)
         {

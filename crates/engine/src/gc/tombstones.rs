@@ -50,8 +50,9 @@ impl GcContext<'_> {
         successor: &Successor,
     ) -> Result<SuccessorRole> {
         let mut head = stored.head.clone();
-        let has_pin = !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty();
-        if has_pin || self.may_need_pin(successor).await? {
+        if self.may_need_pin(successor).await?
+            || !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty()
+        {
             self.charge_operations(3).await;
             if has_confirmed_packs(&self.collector.store, self.get_requester(), head.id).await? {
                 return Ok(SuccessorRole::OwnsPacks);

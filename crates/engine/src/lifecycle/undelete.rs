@@ -22,6 +22,8 @@ use crate::util::tenant_scope::check_head_tenant;
 
 /// The incarnations of a name that are read at once, newest first.
 const INCARNATIONS_PER_BATCH: usize = 16;
+/// The same for a request with an id, whose disk can be any incarnation.
+const INCARNATIONS_PER_SEARCH_BATCH: usize = 256;
 
 /// Returns the message of the error for a deleted disk that is not retained. It names no other disk.
 pub fn describe_missing_deleted_disk(name: &DiskName, id: Option<DiskId>) -> String {
@@ -182,7 +184,8 @@ impl DiskManager {
         new_name: Option<&DiskName>,
     ) -> Result<StoredHead> {
         let (requester, mut damage) = (Class::Control.into(), None);
-        for keys in self.heads.list_incarnations(requester, name).await?.rchunks(INCARNATIONS_PER_BATCH) {
+        let batch_size = if id.is_some() { INCARNATIONS_PER_SEARCH_BATCH } else { INCARNATIONS_PER_BATCH };
+        for keys in self.heads.list_incarnations(requester, name).await?.rchunks(batch_size) {
             let resolve_head = |key| async move {
                 self.heads.commit_if_linked(requester, self.heads.resolve_head(requester, key).await?).await
             };

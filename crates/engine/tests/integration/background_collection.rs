@@ -150,3 +150,21 @@ async fn usage_does_not_read_each_generation_of_another_chain() {
         requests.lock().iter().filter(|(_, key)| key.starts_with("heads/") || key.starts_with("pins/")).count();
     assert!(request_count <= 20, "request_count={request_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn expires_the_snapshots_of_idle_awake_forks() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster).await;
+    host.create_filled_disk("parent", 4).await;
+    host.create_snapshot("parent", "base").await;
+    let count_snapshots = async |index: u64| {
+        let name = format!("fork-{index}");
+        host.create_fork(&name, "parent", "base").await;
+        let _disk = host.wake_disk(&name).await;
+        let (name, lifetime) = (parse_name(&name), Some(Duration::from_secs(70 + index % 30)));
+        host.engine.create_snapshot_with(&name, &parse_name("expiring"), lifetime, false).await.unwrap();
+        sleep_seconds(300).await;
+        host.engine.list_snapshots(&name).await.unwrap().len()
+    };
+    assert_eq!(futures::future::join_all((0..200).map(count_snapshots)).await.iter().sum::<usize>(), 0);
+}

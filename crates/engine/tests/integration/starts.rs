@@ -235,3 +235,19 @@ async fn lifetime_sends_copies_only_of_the_puts_of_its_start_and_sleep() {
     }
     println!("counts={counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn undelete_by_id_reads_many_incarnations_at_once() {
+    let cluster = Cluster::default();
+    let ((host, image), name) = (start_cold_host(&cluster).await, parse_name("parent"));
+    let disk_id = host.engine.get_disk_info(&name).await.unwrap().id.parse().unwrap();
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    for incarnation in 1..6000 {
+        let key = keys::format_head_key(&DiskKey { name: name.clone(), incarnation });
+        cluster.store.set_object(&key, Some(Head::new_final_tombstone(u128::from(incarnation).into()).encode(&key)));
+    }
+    let (result, [round_trip_count, _]) =
+        count_requests(&host, host.engine.undelete_disk(&name, Some(disk_id), &name)).await;
+    assert!(result.is_ok() && round_trip_count < 100, "round_trip_count={round_trip_count}");
+    image.assert_equal(&*host.wake_disk("parent").await).await;
+}
