@@ -162,7 +162,8 @@ async fn keeps_an_unflushed_pack_of_the_first_wake_after_maintenance() {
 
 #[tokio::test(start_paused = true)]
 async fn collects_the_unflushed_packs_of_a_crashed_holder() {
-    let mut scenario = Scenario::start().await;
+    let mut scenario =
+        Scenario::start_configured(|config| config.gc.reattach_timeout = std::time::Duration::ZERO).await;
     scenario.write_blocks(FULL_PACK).await;
     sleep_seconds(1).await;
     scenario.holder.process.crash();
