@@ -10,4 +10,4 @@ retired master key. The model has no scenario with both a rewrap and a move.
 
 **Cost.** One GET and one PUT for each rewrap.
 
-**Test.** `copy_that_lacks_a_rewrap_is_refused`. The finder's reproduction failed before the fix; this test was not run without it.
+**Test.** `copy_that_lacks_a_rewrap_is_refused`. It failed with the fix disabled.

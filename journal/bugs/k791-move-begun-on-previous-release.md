@@ -9,5 +9,4 @@ while a host of 0.5.0 runs. A move on 0.5.0 that changes only the endpoint is no
 
 **Cost.** A cluster that moved its key store on 0.5.0 deletes `cluster/key-store` before its `adopt`.
 
-**Test.** `copy_that_the_previous_release_may_have_outdated_is_not_adopted`. The finder's reproduction failed before the fix; this test was
-not run without it.
+**Test.** `copy_that_the_previous_release_may_have_outdated_is_not_adopted`. It failed with the fix disabled.

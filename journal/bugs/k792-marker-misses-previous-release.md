@@ -10,5 +10,4 @@ feature flag for that, since a version string is no proof.
 
 **Cost.** Two GETs for each tenant in an `adopt`.
 
-**Test.** `adoption_records_what_the_previous_release_has_changed_during_the_upgrade`. The finder's reproduction failed before the fix; this
-test was not run without it.
+**Test.** `adoption_records_what_the_previous_release_has_changed_during_the_upgrade`. It failed with the fix disabled.

@@ -9,4 +9,4 @@ production's keys.
 
 **Cost.** A copy with the same URL at another endpoint needs `--from` too.
 
-**Test.** Only the finder's reproduction.
+**Test.** `other_endpoint_of_the_key_store_is_no_proof_of_a_copy`. It failed with the fix disabled.

@@ -9,5 +9,4 @@ refused.
 
 **Cost.** Between the upgrade and `adopt`, upgraded hosts refuse `disable` and `enable`.
 
-**Test.** `key_store_of_the_previous_release_is_erased_only_after_an_adoption`. The finder's reproduction failed before the fix; this test
-was not run without it.
+**Test.** `key_store_of_the_previous_release_is_erased_only_after_an_adoption`. It failed with the fix disabled.

@@ -9,5 +9,4 @@ still disables the tenant: only the wall clock could tell it from a new `disable
 
 **Cost.** None.
 
-**Test.** The end of `adoption_records_what_the_previous_release_has_changed_during_the_upgrade`. The finder's reproduction failed before
-the fix; this test was not run without it.
+**Test.** The end of `adoption_records_what_the_previous_release_has_changed_during_the_upgrade`. It failed with the fix disabled.

@@ -93,6 +93,7 @@ pub struct Cluster {
     /// The hosts have it if they have `master_keys`, each of which is a repetition of one byte.
     pub key_store: MemoryStore,
     pub key_store_prefix: &'static str,
+    pub key_store_endpoint: &'static str,
     /// The prefix and the endpoint under which the key store knows `store`.
     pub store_address: (&'static str, &'static str),
     pub master_keys: Vec<u8>,
@@ -171,7 +172,7 @@ impl Cluster {
                     store_url: format!("s3://main/{}", self.store_address.0),
                     store_endpoint: self.store_address.1.to_owned(),
                     key_store_url: format!("s3://keys/{}", self.key_store_prefix),
-                    key_store_endpoint: String::new(),
+                    key_store_endpoint: self.key_store_endpoint.to_owned(),
                 },
                 master_keys: create_master_keys(&self.master_keys),
             }),

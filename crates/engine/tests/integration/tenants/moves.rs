@@ -178,3 +178,10 @@ async fn command_that_a_move_overtakes_records_no_key() {
         moved.assert_content("acme", &old.update_disk("acme", &image, 4..12).await).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn other_endpoint_of_the_key_store_is_no_proof_of_a_copy() {
+    let other = share_key_store(&create_filled_cluster(0).await.0, MemoryStore::new(), ("new", "http://other"));
+    let host = Cluster { key_store_endpoint: "http://alias", ..other }.start_host().await;
+    assert_conflict(host.engine.tenants.adopt_key_store(None).await, "tenant adopt --from");
+}
