@@ -70,3 +70,20 @@ The first test for K315 passed without the fix, since its successor failed befor
 
 They share one typed harness. They need neither a manifest nor root, and a set-up error now fails CI: before, up to two were tolerated,
 which would have been all of them.
+
+## The scripts of 0.6.0
+
+Independent tests left about 75 scripts of open bugs, on 14 harness modules with five variants each of a cluster, an NBD client and an API call. They now share
+one of each, without mypy. On 0.5.0, each script showed its bug except that of K22, which does in about one run of three; K364, K568, K621 and K763 also missed theirs in
+some runs. The controls of the 63 scripts that need under four cores passed.
+
+Together they wait for 84 minutes. With ten light and two heavy scripts at a time, a run took 11 minutes on a machine with a load of 60 to 100; K582 alone needed that long.
+
+| Problem | Decision |
+|---|---|
+| Their load could make the Rust tests fail | They start after the tests and the simulator |
+| Hosts of different scripts have one token, and a dead host's port is reused | Each script has its own network namespace |
+| One set-up in a hundred that misses its timing would fail half of all runs | A set-up error is printed, and the script runs once more, alone. A verdict is never repeated |
+| A machine cannot produce a script's load | The script is skipped, by its declared needs or its measured rate |
+
+The seed of K609 stopped failing with the first unrelated change of the engine, so that bug has no script.
