@@ -22,8 +22,8 @@ FLUSHES_PER_SECOND = 600
 def find_bug(is_control: bool) -> tuple[bool, str]:
     with Cluster() as cluster:
         store = cluster.start_store("store")
-        servers = start_log_servers(cluster, "--capacity=128M", "--max-log-size=16M")
-        flags = ["--log-size-target=4M"] if is_control else []
+        servers = start_log_servers(cluster, "--capacity=128M", "--max-log-size=48M")
+        flags = ["--log-size-target=12M"] if is_control else []
         host = cluster.start_host("host", store, *flags, *format_server_flags(servers))
         wait_for_members(host)
         host.run_command("create", "disk", "--size=1G")
