@@ -19,7 +19,9 @@ each crash of a cluster's only host would take a log's space for a week.
 
 **Wrong guess.** A retention alone seemed enough. But a copy can abandon a log without reaching its servers, or know only groups that the original has
 dropped since. The original's host then writes the log for months, and the copy's sweep deleted its live streams. So a host that is no witness fences
-them, which makes the original leave the log, and the retention starts again if a stream is open at its end.
+them, which makes the original leave the log, and the retention starts again if a stream is open at its end. Log stores had the same gap: at the
+end of the retention, a lane that the takeover has not sealed gets a seal, and a second retention. So the records of an abandoned log, and those that a
+dropped group has left in a store that was down, stay twice as long.
 
 **Cost.** One GET for each pair of logs that exchange requests, in clusters with log servers. A deletion waits for one heartbeat. A sweep that finds
 retained streams sends one LIST. If all hosts fail together and lose their journals, their streams, each at most `--max-log-size`, stay for 7 days. Servers
@@ -31,5 +33,3 @@ that fill up meanwhile send flushes to the bucket.
 - A host of the original continues on a copy that has its last heartbeat, or resumes its guests on one. That equals a deliberate move of the bucket in
   every response, as K177 shows. The original's takeover notices the raised floors, and waits.
 - A host of 0.5.0 on the copy still deletes at once.
-- Log stores have no such fence. A copy of a running cluster whose descriptor lacks the current lane group deletes that group's slots after the
-  retention, if the original's host has kept its log that long. That harms the original only if the host fails before its next checkpoints.

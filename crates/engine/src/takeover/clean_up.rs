@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use wakedisk_format::{ARCHIVE_LANE, DiskKey, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome};
+use wakedisk_format::{
+    ARCHIVE_LANE, DiskKey, LANES_PER_RANGE, LogDescriptor, LogId, LogState, LogStoreAddress, RecoveryOutcome,
+};
 use wakedisk_store::Class;
 
 use super::Recoverer;
@@ -147,14 +149,23 @@ impl Recoverer {
         });
     }
 
+    /// Precedes the fence of a log that may still have a writer. After the fence, a host that found the old markers would
+    /// delete the log's records.
+    pub(super) async fn restart_retention(&self, log_id: LogId) {
+        tracing::warn!(log = %log_id, "the log may have a writer in another copy of the bucket, so its retention restarts");
+        self.slots.delete_retention_markers(log_id).await;
+        self.slots.create_retention_marker(log_id, Duration::ZERO).await;
+    }
+
     async fn end_retention(&self, log_id: LogId) -> Result<()> {
         // A bucket that was restored key by key can have the markers of a log that it still needs.
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
         if self.find_needed_parts(log_id, &descriptor).await != NeededParts::All {
-            if !self.delete_retained_streams(log_id, &descriptor).await {
+            if !self.delete_retained_streams(log_id, &descriptor).await
+                || !self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await
+            {
                 return Ok(());
             }
-            self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
         }
         self.slots.delete_retention_markers(log_id).await;
         Ok(())
@@ -211,25 +222,28 @@ impl Recoverer {
         }
     }
 
-    /// Waits for log stores that are down.
-    async fn clean_up_log_stores(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) {
+    /// Waits for log stores that are down. Returns false if it has restarted the retention.
+    async fn clean_up_log_stores(&self, class: Class, log_id: LogId, descriptor: &LogDescriptor) -> bool {
         let addresses = self.list_log_stores(descriptor);
         let clean_up = async |index: usize| {
-            if let Err(error) = self.clean_up_log_store(class, log_id, descriptor, &addresses[index]).await {
+            self.clean_up_log_store(class, log_id, descriptor, &addresses[index]).await.unwrap_or_else(|error| {
                 tracing::warn!(log = %log_id, %error, "leaving the log's records in a log store");
-            }
+                true
+            })
         };
-        join_all((0..addresses.len()).map(clean_up)).await;
+        !join_all((0..addresses.len()).map(clean_up)).await.contains(&false)
     }
 
     /// Rule `KeepZonalSeals`. The recovery may have left this store out, so each lane is first made to end in a seal.
+    /// Returns false, and deletes nothing, if the log's host may have written a lane until then: in the original of this
+    /// bucket, it continues in lanes that this bucket's takeover has not sealed.
     async fn clean_up_log_store(
         &self,
         class: Class,
         log_id: LogId,
         descriptor: &LogDescriptor,
         address: &LogStoreAddress,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let slots = &self.log_stores.connect(address)?.slots;
         // Covers all stores, so that two addresses of one bucket do not delete each other's seals.
         let lanes = descriptor.lane_groups.iter().flat_map(|group| group.iter_lanes());
@@ -246,6 +260,21 @@ impl Recoverer {
             }
             SlotId { lane, slot }
         };
+        if class == Class::Gc && !self.config.gc.log_retention.is_zero() {
+            let may_be_open =
+                |lane| lane >= LANES_PER_RANGE && (descriptor.is_abandoned || !floors.contains_key(&lane));
+            let ids = listed.iter().map(|(id, _)| (id.lane, id.slot)).filter(|(lane, _)| may_be_open(*lane));
+            let select_open_lane = async |(lane, slot)| {
+                let is_sealed = matches!(slots.index_slot(class, log_id, SlotId { lane, slot }).await, Ok(None));
+                (!is_sealed).then_some((lane, slot + 1))
+            };
+            let open_lanes = join_all(BTreeMap::from_iter(ids).into_iter().map(select_open_lane)).await;
+            if open_lanes.iter().any(Option::is_some) {
+                self.restart_retention(log_id).await;
+                join_all(open_lanes.into_iter().flatten().map(seal_lane)).await;
+                return Ok(false);
+            }
+        }
         let seals = join_all(tails.into_iter().map(seal_lane)).await;
         // A lane can have several seals, and only its first stops the log's host.
         let select_garbage = async |(id, size): (SlotId, u64)| {
@@ -255,6 +284,6 @@ impl Recoverer {
         let reads = Vec::from_iter(listed.into_iter().filter(|(id, _)| !seals.contains(id)).map(select_garbage));
         let garbage: Vec<_> = stream::iter(reads).buffered(HEADER_READS_PER_LANE).filter_map(ready).collect().await;
         slots.delete_slots(class, log_id, &garbage, &[]).await;
-        Ok(())
+        Ok(true)
     }
 }

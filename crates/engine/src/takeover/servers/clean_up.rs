@@ -139,9 +139,7 @@ impl Recoverer {
         }
         let (streams, _) = self.list_log_streams(log_id, descriptor).await;
         if streams.iter().any(|listed| listed.summary.is_open) && !self.may_delete_streams(log_id, descriptor).await {
-            // Once the streams are fenced, another host that finds the old markers would delete them.
-            self.slots.delete_retention_markers(log_id).await;
-            self.slots.create_retention_marker(log_id, Duration::ZERO).await;
+            self.restart_retention(log_id).await;
             fence_open_streams(&streams).await;
             return false;
         }

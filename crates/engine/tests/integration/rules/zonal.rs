@@ -582,3 +582,31 @@ async fn records_are_deleted_after_their_retention_although_every_host_restarts(
     }
     assert_eq!(scenario.cluster.count_objects(keys::RETENTION_MARKERS_PREFIX), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_deletes_no_lane_that_the_original_has_opened_since() {
+    let mut scenario = Scenario::start_configured(|config| {
+        (config.log_stores, config.checkpoint_interval) = (Zones::list_addresses(), Duration::from_secs(86_400));
+    })
+    .await;
+    let (store, zones) = (scenario.cluster.store.copy(), scenario.cluster.zones.clone());
+    lose_zone_requests(&scenario.holder, &[0], ANY_REQUEST);
+    sleep_seconds(20).await;
+    scenario.holder.zone_connections.0[0].clear_interceptor();
+    sleep_seconds(20).await;
+    scenario.write_and_flush([0]).await;
+    let commits = list_commits(&scenario, 1);
+    let copy = Cluster { store, zones, host_count: 100.into(), ..Cluster::default() };
+    let host = start_retaining_host(&copy).await;
+    drop(host.engine.wake_disk(&parse_name("other"), WakeMode::Force).await);
+    for name in ["disk", "other"] {
+        drop(host.engine.accept_checkpoint(&parse_name(name), true).await);
+    }
+    scenario.holder.process.crash();
+    sleep_seconds(LOG_RETENTION_SECONDS * 3 / 2).await;
+    assert!(!commits.is_empty() && list_commits(&scenario, 1) == commits);
+    scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    scenario.peer.process.crash();
+    sleep_seconds(LOG_RETENTION_SECONDS).await;
+    assert_eq!(list_commits(&scenario, 1), [""; 0]);
+}
