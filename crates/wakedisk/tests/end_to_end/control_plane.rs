@@ -50,7 +50,8 @@ async fn status_and_list_describe_labels_parents_activity_and_holders() {
     let attachment = run_json(&fixture, 0, "wake agent-now");
     let fork = wakedisk_nbd::Client::connect(attachment["uri"].as_str().unwrap()).await.unwrap();
     assert_eq!(fork.read(0, 32 * 4096).await.unwrap(), guest.session.device().read(0, 32 * 4096).await.unwrap());
-    let last_holder = json!({"host": "host-0", "attachment": attachment["id"], "reason": "sleep"});
+    let last_holder =
+        json!({"host": "host-0", "attachment": attachment["id"], "reason": "sleep", "has_discarded_flushes": false});
     assert_eq!(run_json(&fixture, 1, "sleep agent-now")["last_holder"], last_holder);
 
     let mut fork_status = Value::Null;
