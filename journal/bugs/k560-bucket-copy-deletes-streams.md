@@ -11,4 +11,4 @@
 **Tests.** `copy_of_the_bucket_frees_no_stream_of_the_original_within_the_retention`, `request_that_no_heartbeat_follows_makes_no_witness` and
 `host_that_continues_on_an_outdated_copy_frees_no_stream_of_the_original` were seen to fail.
 `copy_that_abandons_a_running_log_deletes_no_stream_that_its_host_uses` covers the retention's end. So does
-`copy_deletes_no_lane_that_the_original_has_opened_since` for log stores, which was seen to fail. The model has four rules for this.
+`copy_deletes_no_lane_that_the_original_has_opened_since` for log stores. Both were seen to fail. The model has four rules for this.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `restart_with_waiting_guests_accepts_too_few_zones`. `start_refuses_wrong_settings_but_not_servers_that_are_down` shows that the same settings fail any other start.
+**Tests.** `restart_with_waiting_guests_accepts_too_few_zones`, which was seen to fail. `start_refuses_wrong_settings_but_not_servers_that_are_down` shows that the same settings fail any other start.

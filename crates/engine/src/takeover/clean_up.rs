@@ -160,14 +160,12 @@ impl Recoverer {
     async fn end_retention(&self, log_id: LogId) -> Result<()> {
         // A bucket that was restored key by key can have the markers of a log that it still needs.
         let descriptor = self.descriptors.read_descriptor(Class::Gc, log_id).await?.descriptor;
-        if self.find_needed_parts(log_id, &descriptor).await != NeededParts::All {
-            if !self.delete_retained_streams(log_id, &descriptor).await
-                || !self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await
-            {
-                return Ok(());
-            }
+        let has_ended = self.find_needed_parts(log_id, &descriptor).await == NeededParts::All
+            || self.delete_retained_streams(log_id, &descriptor).await
+                && self.clean_up_log_stores(Class::Gc, log_id, &descriptor).await;
+        if has_ended {
+            self.slots.delete_retention_markers(log_id).await;
         }
-        self.slots.delete_retention_markers(log_id).await;
         Ok(())
     }
 
