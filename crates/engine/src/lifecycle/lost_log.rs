@@ -12,7 +12,7 @@ use super::release::ReleaseOptions;
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
-use crate::protocol::head::{clear_recovered_holder, describe_discard, end_attachment};
+use crate::protocol::head::{clear_recovered_holder, end_attachment, record_discard};
 use crate::takeover::{DamagePolicy, Goal, TakeoverRequest};
 use crate::util::request_scope::{check_request_scope, run_until_request_end, wait_for_request_end};
 
@@ -184,7 +184,7 @@ impl DiskManager {
             let mut loss = FlushLoss { cause, known_flush_count: count_lost_flushes(&head), other_disks: Vec::new() };
             // Only the response reports the loss, and an abandonment can take longer than a request.
             check_request_scope(&*self.environment)?;
-            head.last_holder = describe_discard(&stored.head);
+            record_discard(&mut head, &stored.head);
             clear_recovered_holder(&mut head);
             end_attachment(&mut head);
             if let HeadWrite::Written(written) = self.heads.swap_head(requester, &stored, head).await? {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use wakedisk_format::{
-    AttachmentId, Claim, FORMAT_VERSION, Features, HeadGenerations, Invariants, LaneGroup, LogDescriptor, LogState,
-    RecoveryOutcome, ServerGroup,
+    AttachmentId, BucketId, Claim, FORMAT_VERSION, Features, HeadGenerations, Invariants, LaneGroup, LogDescriptor,
+    LogState, RecoveryOutcome, ServerGroup,
 };
 
 use super::{Violation, check_rule};
@@ -22,6 +22,16 @@ pub(crate) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
 pub(crate) fn copy_without_sources(descriptor: &LogDescriptor) -> LogDescriptor {
     let (floors, lane_groups, server_groups) = Default::default();
     LogDescriptor { floors, lane_groups, server_groups, ..descriptor.clone() }
+}
+
+/// Returns a replacement `descriptor` with the parts of its log that were found, for a salvage. The result must not be stored.
+pub(crate) fn copy_with_sources(
+    descriptor: &LogDescriptor,
+    checkpoint_table: Option<u64>,
+    bucket_id: BucketId,
+    server_groups: Vec<ServerGroup>,
+) -> LogDescriptor {
+    LogDescriptor { checkpoint_table, bucket_id: Some(bucket_id), server_groups, ..descriptor.clone() }
 }
 
 /// What a host advertises in each version of its descriptor.

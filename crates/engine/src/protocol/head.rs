@@ -81,8 +81,13 @@ pub(crate) fn describe_release(head: &Head, reason: ReleaseReason) -> Option<Las
 }
 
 /// Returns the `last_holder` that results if an operator releases `head` from a log that cannot be recovered.
-pub(crate) fn describe_discard(head: &Head) -> Option<LastHolder> {
+fn describe_discard(head: &Head) -> Option<LastHolder> {
     describe_release(head, ReleaseReason::Takeover).map(|last| LastHolder { has_discarded_flushes: true, ..last })
+}
+
+/// Notes in `head`, which releases `held`, that it may lack flushes.
+pub(crate) fn record_discard(head: &mut Head, held: &Head) {
+    head.last_holder = describe_discard(held);
 }
 
 /// Returns the attachment of the released `head` if a takeover interrupted it, and nothing has ended it since. Its guest

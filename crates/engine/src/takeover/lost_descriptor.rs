@@ -10,7 +10,7 @@ use wakedisk_store::Class;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::config::{EngineConfig, SERVER_LEASE_DURATION};
 use crate::error::Result;
-use crate::protocol::descriptor::{HostStatus, LOST_CHECKPOINT_TABLE, open_log};
+use crate::protocol::descriptor::{HostStatus, LOST_CHECKPOINT_TABLE, copy_with_sources, open_log};
 use crate::util::request_scope::check_request_scope;
 
 impl Recoverer {
@@ -55,11 +55,12 @@ impl Recoverer {
             |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
         let members = Vec::from_iter(self.config.log_servers.iter().map(create_member));
         let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
-        LogDescriptor {
-            checkpoint_table: self.slots.find_newest_table(Class::Recovery, log_id).await,
-            server_groups: numbers.into_iter().map(create_group).collect(),
-            bucket_id: Some(self.config.bucket_id),
-            ..descriptor.clone()
-        }
+        let table_number = self.slots.find_newest_table(Class::Recovery, log_id).await;
+        copy_with_sources(
+            descriptor,
+            table_number,
+            self.config.bucket_id,
+            numbers.into_iter().map(create_group).collect(),
+        )
     }
 }
