@@ -1,8 +1,13 @@
-# K807: GC deletes a compaction's packs while the head is rolled back to before it
+# K807: GC deleted the packs of a compaction while the head was rolled back
 
-Open. An independent test of GC's fixes found it. The previous version of a compacted, sleeping disk's head was put back. GC deleted the only copy of the compacted data, so the
-newest head no longer opened either.
+**Found by** an independent test of the fix of K721.
 
-**Cause.** `is_pack_of_later_version` exempts the maintenance packs of the next epoch, which then count as orphans.
+**Cause.** A pack of the next epoch's maintenance looks like the orphan of a preempted compaction, so it was exempt from the check
+for later packs.
 
-**Test.** `tests/reproductions/k807_rollback_deletes_compacted_packs.py`.
+**Fix.** With such a pack, GC runs no maintenance if a pack that the head references is absent, and reports that one. If the later
+maintenance has deleted nothing, the earlier version is intact, and has the same content.
+
+**Cost.** None.
+
+**Test.** `keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back`, not run without the fix.

@@ -62,8 +62,6 @@ impl GcContext<'_> {
         if current.etag != stored.etag || self.is_held(stored).await? {
             return Ok(false);
         }
-        let inventory = self.list_packs(&roots.disk_ids).await;
-        let mut packs = roots.current.max_usage.keys().chain(roots.snapshots.max_usage.keys());
-        Ok(packs.all(|pack| inventory.contains_key(pack)))
+        Ok(roots.find_missing_pack(&self.list_packs(&roots.disk_ids).await).is_none())
     }
 }

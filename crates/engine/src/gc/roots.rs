@@ -103,6 +103,12 @@ impl Roots {
         packs.into_iter().filter_map(|pack| self.get_live_bytes(*pack)).sum()
     }
 
+    /// Returns a referenced pack that `inventory` lacks.
+    pub fn find_missing_pack(&self, inventory: &Inventory) -> Option<PackId> {
+        let mut packs = self.current.max_usage.keys().chain(self.snapshots.max_usage.keys());
+        packs.find(|pack| !inventory.contains_key(pack)).copied()
+    }
+
     pub fn contains(&self, pack: PackId) -> bool {
         self.get_live_bytes(pack).is_some()
     }

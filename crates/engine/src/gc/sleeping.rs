@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, DiskKey, DiskState, GcEntry, Head, LogState, Snapshot};
+use wakedisk_format::{DiskId, DiskKey, DiskState, GcEntry, Head, LogState, Snapshot, keys};
 use wakedisk_store::Class;
 
 use super::gaps::MAX_GAP_COUNT;
@@ -217,6 +217,12 @@ impl GcContext<'_> {
             };
             // Maintenance would raise the watermark above such a pack.
             check_later_packs(&stored.key, head, inventory.keys().copied())?;
+            // A pack of the next maintenance is an orphan, unless that was published, and has replaced a pack of `head`.
+            if inventory.keys().any(|pack| pack.disk_id == head.id && pack.position.epoch > head.epoch)
+                && let Some(pack) = roots.find_missing_pack(&inventory)
+            {
+                return Err(EngineError::from_missing_object(&keys::format_pack_key(pack)));
+            }
             let config = &self.collector.config.gc;
             if self.is_dry_run {
                 self.estimate_compaction(&plan.victims);

@@ -275,3 +275,19 @@ async fn confirms_the_shortcut_of_an_earlier_release() {
     run_passes(&cluster).await;
     assert_eq!(cluster.count_objects(&keys::format_packs_prefix(head.id)), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back() {
+    let (cluster, key) = (Cluster::default(), "heads/disk/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 64).await;
+    let image = host.update_disk("disk", &image, 0..48).await;
+    let outdated_head = cluster.store.get_object(key);
+    assert!(host.collect_garbage().await.moved_bytes > 0);
+    let head = cluster.store.get_object(key);
+    cluster.store.set_object(key, outdated_head);
+    let errors = run_passes(&cluster).await.errors;
+    cluster.store.set_object(key, head);
+    cluster.assert_content("disk", &image).await;
+    assert_eq!(errors.len(), 1, "errors={errors:?}");
+}
