@@ -1,8 +1,10 @@
 //! What an operation asks the holder of a disk before it ends that holder's attachment.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_format::{AttachmentId, DiskName, Holder, LastHolder, LogState};
 use wakedisk_store::Class;
@@ -29,6 +31,19 @@ const REATTACHMENT_POLL_DELAY: Duration = Duration::from_millis(200);
 /// A holder that refuses this host's requests counts as dead once it has missed this many heartbeats.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 
+/// How long this host has seen each attachment's holder upload nothing, and the boot time of the last probe. A wake whose
+/// timeout is below [`IDLE_HOLDER_TIMEOUT`] thus succeeds when it is repeated within that time.
+#[derive(Default)]
+pub(super) struct IdleHolders(Mutex<BTreeMap<AttachmentId, (Duration, Duration)>>);
+
+impl IdleHolders {
+    fn get_idle_duration(&self, attachment_id: AttachmentId, now: Duration) -> Duration {
+        let mut entries = self.0.lock();
+        entries.retain(|_, (_, probed_at)| now < *probed_at + IDLE_HOLDER_TIMEOUT);
+        entries.get(&attachment_id).map_or(Duration::ZERO, |(idle_duration, _)| *idle_duration)
+    }
+}
+
 impl Recoverer {
     /// Returns whether `last`, which was taken over, has its attachment open and can write to the store.
     pub async fn can_reattach(&self, last: &LastHolder) -> bool {
@@ -45,7 +60,8 @@ impl Recoverer {
     /// Returns once `peer` no longer has `attachment_id`, or makes no progress towards storing its writes.
     async fn wait_for_holder_stall(&self, peer: &Peer, attachment_id: AttachmentId) {
         let started_at = self.environment.get_boot_time();
-        let (mut confirmed_at, mut uploaded_at) = (started_at, started_at);
+        let (idle_holders, mut confirmed_at) = (&self.recoveries.idle_holders, started_at);
+        let mut uploaded_at = started_at.saturating_sub(idle_holders.get_idle_duration(attachment_id, started_at));
         loop {
             sleep(PROGRESS_PROBE_DELAY).await;
             let state = self.peers.probe_attachment(peer, attachment_id, UNCONFIRMED_HOLDER_TIMEOUT).await;
@@ -56,11 +72,13 @@ impl Recoverer {
                 AttachmentState::Open { is_uploading: false } => confirmed_at = now,
                 AttachmentState::Open { is_uploading: true } => (confirmed_at, uploaded_at) = (now, now),
             }
+            idle_holders.0.lock().insert(attachment_id, (now.saturating_sub(uploaded_at), now));
             // An outage that this host shares does not count against the holder.
             if let Some(healthy_since) = self.logs.get_newest().and_then(|log| log.get_healthy_since())
                 && (now >= confirmed_at.max(healthy_since) + UNCONFIRMED_HOLDER_TIMEOUT
                     || now >= uploaded_at.max(healthy_since) + IDLE_HOLDER_TIMEOUT)
             {
+                idle_holders.0.lock().remove(&attachment_id);
                 return tracing::warn!(peer.api_url, %attachment_id, ?state, "the holder makes no progress");
             }
         }

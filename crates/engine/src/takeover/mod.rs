@@ -106,6 +106,7 @@ pub(crate) struct Recoveries {
     running: Mutex<BTreeMap<(LogId, Goal), Arc<Takeover>>>,
     running_clean_ups: Mutex<BTreeSet<clean_up::CleanUpKey>>,
     known_hosts: watcher::KnownHosts,
+    idle_holders: holder::IdleHolders,
     witnessed_logs: witness::WitnessedLogs,
     /// Those of other endpoints under which a log server has missed a deletion. Sweeps list them too.
     swept_bucket_ids: Mutex<BTreeSet<BucketId>>,
@@ -127,6 +128,7 @@ impl Default for Recoveries {
             running: Mutex::default(),
             running_clean_ups: Mutex::default(),
             known_hosts: Default::default(),
+            idle_holders: holder::IdleHolders::default(),
             witnessed_logs: Default::default(),
             swept_bucket_ids: Mutex::default(),
             exited_writers: Mutex::default(),

@@ -288,3 +288,17 @@ async fn forced_wake_evicts_a_holder_that_answers_and_makes_no_progress() {
         assert_eq!(get_release_reason(&waker).await, ReleaseReason::Takeover, "lost_prefix={lost_prefix:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_wakes_with_a_short_timeout_evict_a_holder_whose_uploads_fail() {
+    let [holder, waker] = start_holder_with_write().await;
+    holder.connection.set_interceptor(|request| request.key.starts_with("packs/").then_some(Fault::LoseRequest));
+    let (client, request) =
+        (waker.client.with_timeout(Duration::from_secs(15)), create_forced_wake(&SleepQuery::default()));
+    for _ in 0..6 {
+        if client.wake_disk("disk", &request).await.is_ok() {
+            return;
+        }
+    }
+    panic!("no wake has succeeded");
+}
