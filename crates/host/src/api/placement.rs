@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, ErrorReason, Host, HostState, WakeRequest};
-use wakedisk_engine::{DiskName, HostInfo, LogId, TakeoverInfo};
+use wakedisk_engine::{DiskInfo, DiskName, EngineError, HostInfo, LogId, TakeoverInfo};
 
 use crate::cluster::host_directory::DEAD_HOST_RETENTION;
 use crate::cluster::peers::PROBE_TIMEOUT;
@@ -68,6 +68,11 @@ fn describe_takeover(TakeoverInfo { host, began_at, is_complete }: TakeoverInfo)
 fn find_warm_host<'a>(hosts: &'a [HostInfo], parent_id: u128, holder_url: Option<&str>) -> Option<&'a HostInfo> {
     let compute_score = |host: &HostInfo| BuildHasherDefault::<DefaultHasher>::new().hash_one((parent_id, &host.name));
     hosts.iter().max_by_key(|host| (holder_url == Some(&host.api_url), compute_score(host)))
+}
+
+/// Returns whether a plain wake on a host of the other release `version` ends the guest of a silent holder.
+fn is_discarding_release(version: &str) -> bool {
+    version.starts_with("0.5.") && version != env!("CARGO_PKG_VERSION")
 }
 
 impl Daemon {
@@ -202,10 +207,28 @@ impl Daemon {
         if api_url == self.api_url {
             return self.wake_on_this_host(name, request).await;
         }
-        self.get_forwarding_client(api_url, log_id)?
-            .wake_disk(name.as_str(), &WakeRequest { on: None, ..request.clone() })
-            .await
-            .map_err(HostError::from_listed_host)
+        let mut request = WakeRequest { on: None, ..request.clone() };
+        let hosts = self.list_registered_hosts(MAX_LISTING_AGE).await?;
+        if hosts.iter().any(|host| host.log_id == log_id && is_discarding_release(&host.version)) {
+            // That release refuses the field, and treats every wake as if it were set.
+            if !std::mem::take(&mut request.discard_unflushed) && !request.force {
+                self.check_no_guest_elsewhere(name, api_url).await?;
+            }
+        }
+        let client = self.get_forwarding_client(api_url, log_id)?;
+        client.wake_disk(name.as_str(), &request).await.map_err(HostError::from_listed_host)
+    }
+
+    /// Fails if a host other than that at `api_url` may have writes of `name` that the store lacks.
+    async fn check_no_guest_elsewhere(&self, name: &DiskName, api_url: &str) -> HostResult<()> {
+        let DiskInfo { name, holder, details, .. } = self.run_query(self.engine.get_disk_info(name)).await?;
+        match (holder, details.interrupted_holder.map(|last| last.holder)) {
+            (Some(holder), _) if holder.api_url != api_url => Err(HostError::HeldElsewhere { name, holder }),
+            (None, Some(holder)) if holder.api_url != api_url && !details.is_quiesced => {
+                Err(EngineError::UnflushedWrites { name, host_name: holder.host_name }.into())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub async fn wake_on_named_host(
