@@ -10,5 +10,5 @@ rejected: the old host would then hold disks in a finalized bucket, and write no
 
 **Cost.** A second listing of the heads, and one more GET for each disk. Disks of old hosts that died long ago, and were never woken again, need that `sleep`.
 
-**Tests.** `finalization_waits_for_the_guests_of_a_paused_host`, with the real 0.4.0, and `finalizes_every_stored_version`. The earlier
+**Tests.** `finalization_waits_for_the_guests_of_a_paused_host`, with the real 0.4.0, which was seen to fail with 0.5.0 as the newer release, and `finalizes_every_stored_version`. The earlier
 `paused_host_of_the_previous_release_cannot_flush_after_its_recovery` had relied on the bug to keep its host from re-attaching a disk.

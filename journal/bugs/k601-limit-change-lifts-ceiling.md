@@ -4,7 +4,8 @@
 
 **Cause.** A request is paid for by the delay of its successors, and each change of the limits forgot that debt.
 
-**Fix.** A change converts the debt to the new rate.
+**Fix.** A change keeps the amount that is owed, which is paid at the highest rate since it was charged. My first attempt converted it to the new rate in both directions, so
+lowering a limit to 1 byte/s made the last 100 ms of reads cost hours; an existing test of limits hung on that.
 
 **Another instance.** A conditional sleep starts the delayed requests at once before it compares the version, and did not charge them, so a loop of refused sleeps
 lifted the limit too. They are now charged, and no further such bypass begins until the disk and its quotas have caught up.

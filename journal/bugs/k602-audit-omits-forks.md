@@ -8,4 +8,4 @@
 
 **Cost.** A token that may change something can write a line for each refusal, as it always could for each success. Beyond its budget, each response is 100 ms late.
 
-**Test.** `failed_request_that_created_a_disk_has_a_line_after_any_number_of_refusals`.
+**Test.** `failed_request_that_created_a_disk_has_a_line_after_any_number_of_refusals`, seen to fail with the binary of 0.5.0.

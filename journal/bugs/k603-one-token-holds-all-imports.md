@@ -8,4 +8,4 @@
 
 **Cost.** A scoped token runs 32 imports at once on a host instead of 64.
 
-**Test.** `scoped_token_leaves_imports_to_others_and_its_cancelled_ones_do_not_count`.
+**Test.** `scoped_token_leaves_imports_to_others_and_its_cancelled_ones_do_not_count`, seen to fail with the binary of 0.5.0.

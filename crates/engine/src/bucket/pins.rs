@@ -42,6 +42,12 @@ pub(crate) struct PinStore<'a> {
 }
 
 impl PinStore<'_> {
+    /// Sends one LIST, so the result may only schedule work.
+    pub async fn has_listed_pin(&self, disk_id: DiskId, snapshot_id: SnapshotId) -> bool {
+        let prefix = keys::format_snapshot_pins_prefix(disk_id, snapshot_id);
+        !self.store.list_page(self.requester, &prefix, None, 1).await.objects.is_empty()
+    }
+
     pub fn format_key(pin: PinId) -> String {
         keys::format_pin_key(pin)
     }

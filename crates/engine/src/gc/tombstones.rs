@@ -6,7 +6,7 @@ use wakedisk_format::{DiskState, Head, Parent, Snapshot, Successor, TenantName, 
 
 use super::pins::NeededPin;
 use super::{DiskOutcome, GcContext};
-use crate::bucket::{DeleteError, PinCursor, ResolvedDisk, SnapshotQuery, StoredHead, has_confirmed_packs};
+use crate::bucket::{DeleteError, PinCursor, PinStore, ResolvedDisk, SnapshotQuery, StoredHead, has_confirmed_packs};
 use crate::error::{EngineError, Result};
 use crate::protocol;
 
@@ -143,7 +143,6 @@ impl GcContext<'_> {
         }
         // The last pin of a named snapshot has postponed the erasure of the packs that the parent may have inherited.
         self.charge_operations(1).await;
-        let prefix = keys::format_snapshot_pins_prefix(parent.disk_id, parent.snapshot_id);
-        self.collector.store.list_page(requester, &prefix, None, 1).await.objects.is_empty()
+        !PinStore { store: &self.collector.store, requester }.has_listed_pin(parent.disk_id, parent.snapshot_id).await
     }
 }

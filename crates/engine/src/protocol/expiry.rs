@@ -3,9 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use wakedisk_format::{GcClock, Head, Snapshot, SnapshotId};
 
-use crate::bucket::add_duration;
+/// Returns the time of GC's clock `duration` after `time`.
+pub(crate) fn add_duration(time: u64, duration: Duration) -> u64 {
+    time.saturating_add(duration.as_millis().saturating_as())
+}
 
 /// Is combined with the `add_snapshot` of `id`. `clock` has the current time.
 pub(crate) fn set_snapshot_expiry(head: &mut Head, id: SnapshotId, lifetime: Duration, clock: &GcClock) {

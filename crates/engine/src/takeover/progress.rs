@@ -16,6 +16,14 @@ use crate::bucket::StoredHead;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 
+/// Returns `None` for a damaged part of a log if `is_salvage`. Any chain of the other parts is a prefix of the disk's history.
+pub(super) fn skip_damage<T>(is_salvage: bool, result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(EngineError::Damaged(_)) if is_salvage => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// A takeover that has made no progress for this long lets other hosts race it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 

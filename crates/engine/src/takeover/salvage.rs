@@ -14,14 +14,6 @@ use crate::bucket::StoredHead;
 use crate::error::{EngineError, Result};
 use crate::protocol::descriptor::is_replacement_descriptor;
 
-/// Returns `None` for a damaged part of a log if `is_salvage`. Any chain of the other parts is a prefix of the disk's history.
-pub(super) fn skip_damage<T>(is_salvage: bool, result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(EngineError::Damaged(_)) if is_salvage => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl Recoverer {
     /// Returns the head of `stored`, released at the end of the unbroken chain that the log still has, without publishing it. It
     /// may lack acknowledged flushes. `descriptor` is not `Active`. Returns `None` if the log has no record of the disk. Fails

@@ -15,7 +15,7 @@ use wakedisk_store::{Class, Direction, Environment};
 use super::Recoverer;
 use super::index::LogIndex;
 use super::progress::Takeover;
-use super::salvage::skip_damage;
+use super::progress::skip_damage;
 use crate::bucket::{HeaderPermit, IndexedCommit, SlotId, SlotStore};
 use crate::error::{EngineError, Result};
 

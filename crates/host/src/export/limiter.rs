@@ -42,12 +42,33 @@ impl Drop for BypassGuard<'_> {
     }
 }
 
+/// The part of a horizon that was charged before the latest change of its limit.
+struct CarriedDebt {
+    end: Instant,
+    /// The rate at which it is paid, which is the highest since it was charged.
+    rate: f64,
+}
+
+impl CarriedDebt {
+    fn change_rate(&mut self, now: Instant, horizon: &mut Instant, old: Option<NonZeroU64>, new: Option<NonZeroU64>) {
+        let [old_rate, new_rate] = [old, new].map(|rate| rate.map_or(0.0, |rate| rate.get() as f64));
+        let carried_amount = self.end.saturating_duration_since(now).as_secs_f64() * self.rate;
+        let later_amount = horizon.saturating_duration_since(self.end.max(now)).as_secs_f64() * old_rate;
+        let amount = if new.is_some() { carried_amount + later_amount } else { 0.0 };
+        self.rate = old_rate.max(new_rate).max(if carried_amount > 0.0 { self.rate } else { 0.0 });
+        self.end = now + Duration::saturating_from_secs_f64(amount / self.rate);
+        *horizon = self.end;
+    }
+}
+
 struct State {
     limits: Limits,
     /// When the requests charged so far would have finished at exactly the IOPS limit.
     iops_horizon: Instant,
     /// The same for the bandwidth limit.
     bandwidth_horizon: Instant,
+    carried_iops: CarriedDebt,
+    carried_bandwidth: CarriedDebt,
     /// When the limits would have admitted the requests of the latest temporary bypass.
     next_bypass_at: Instant,
     /// Until then, the parents pay for the bypasses of other attachments, and have admitted no request of this one.
@@ -66,6 +87,8 @@ impl State {
             limits,
             iops_horizon: now,
             bandwidth_horizon: now,
+            carried_iops: CarriedDebt { end: now, rate: 0.0 },
+            carried_bandwidth: CarriedDebt { end: now, rate: 0.0 },
             next_bypass_at: now,
             inherited_debt_end: now,
             has_admitted_request: false,
@@ -85,14 +108,10 @@ impl State {
         now + self.get_horizon().saturating_duration_since(limit.get_horizon())
     }
 
-    /// Keeps the requests and bytes that the horizons stand for.
+    /// No change forgives a request, and none makes one that has started more expensive.
     fn change_limits(&mut self, now: Instant, limits: Limits) {
-        let convert_horizon = |horizon: Instant, old_rate: Option<NonZeroU64>, new_rate: Option<NonZeroU64>| {
-            let ratio = old_rate.zip(new_rate).map_or(0.0, |(old, new)| old.get() as f64 / new.get() as f64);
-            now + Duration::saturating_from_secs_f64(horizon.saturating_duration_since(now).as_secs_f64() * ratio)
-        };
-        self.iops_horizon = convert_horizon(self.iops_horizon, self.limits.iops, limits.iops);
-        self.bandwidth_horizon = convert_horizon(self.bandwidth_horizon, self.limits.bandwidth, limits.bandwidth);
+        self.carried_iops.change_rate(now, &mut self.iops_horizon, self.limits.iops, limits.iops);
+        self.carried_bandwidth.change_rate(now, &mut self.bandwidth_horizon, self.limits.bandwidth, limits.bandwidth);
         self.limits = limits;
     }
 
@@ -373,6 +392,16 @@ mod tests {
         limiter.charge_request(10_000);
         for bandwidth in [999, 1000, 2000] {
             limiter.set_limits(Limits { iops: NonZeroU64::new(bandwidth), bandwidth: NonZeroU64::new(bandwidth) });
+        }
+        assert_eq!((measure_milliseconds(&limiter, 1, 1).await + 5) / 10, 490);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lower_limit_neither_raises_nor_forgives_what_is_owed() {
+        let limiter = create_limiter(0, 1000);
+        for bandwidth in [1, 1000, 1, 1000, 1] {
+            limiter.charge_request(1000);
+            limiter.set_limits(Limits { iops: None, bandwidth: NonZeroU64::new(bandwidth) });
         }
         assert_eq!((measure_milliseconds(&limiter, 1, 1).await + 5) / 10, 490);
     }

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
@@ -13,14 +12,10 @@ use wakedisk_format::{GC_CLOCK_KEY, GcClock, GcTimer, encode_object};
 use wakedisk_store::{Class, ETag, Environment, Store, WriteOutcome};
 
 use super::read_object;
+use crate::protocol::expiry::add_duration;
 
 /// The duration of a swap counts towards the next step, up to the `max_step` of the replaced version divided by this.
 const CREDIT_DIVISOR: u64 = 4;
-
-/// Returns the clock's time `duration` after `time`.
-pub(crate) fn add_duration(time: u64, duration: Duration) -> u64 {
-    time.saturating_add(duration.as_millis().saturating_as())
-}
 
 /// One version of the clock, as this host knows it.
 #[derive(Clone)]

@@ -25,10 +25,10 @@ use wakedisk_store::{Class, ETag, Environment, Store};
 pub(crate) use self::audit::parse_gc_entry;
 pub(crate) use self::batches::StoredBatch;
 use self::clock::SharedClock;
-pub(crate) use self::clock::add_duration;
 use crate::config::GcConfig;
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
+pub(crate) use crate::protocol::expiry::add_duration;
 use crate::util::reread::read_until_confirmed;
 
 pub(crate) const MAX_ENTRIES_PER_BATCH: usize = 128;

@@ -22,7 +22,7 @@ use self::reader::GroupReader;
 use super::Recoverer;
 use super::index::LogIndex;
 use super::progress::Takeover;
-use super::salvage::skip_damage;
+use super::progress::skip_damage;
 use super::source::LogSource;
 use crate::bucket::{LogServers, StoredRecord, create_stream_id};
 use crate::error::{EngineError, Result};
