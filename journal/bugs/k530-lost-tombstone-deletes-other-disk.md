@@ -11,5 +11,5 @@ either.
 
 **Cost.** None.
 
-**Test.** `successor_does_not_inherit_a_disk_that_has_the_key_of_its_lost_ancestor`, not run without the fix. The finder's script
-also has to delete the index entry now. That copy shows the bug on 0.5.0, and passes.
+**Test.** `successor_does_not_inherit_a_disk_that_has_the_key_of_its_lost_ancestor`, seen to fail without the fix. The finder's
+script also has to delete the index entry now. That copy shows the bug on 0.5.0, and passes.

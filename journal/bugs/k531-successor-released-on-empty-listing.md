@@ -13,4 +13,4 @@ up; `fsck --release-pin` does.
 replaces the listing of its pins.
 
 **Test.** `keeps_the_packs_of_a_successor_whose_only_pin_is_lost` and
-`reports_the_lost_pack_of_a_purged_parent_and_keeps_it_once_restored`, not run without the fix.
+`reports_the_lost_pack_of_a_purged_parent_and_keeps_it_once_restored`, seen to fail without the fix.

@@ -14,4 +14,4 @@ remains](../lost-and-restored-objects.md#what-cannot-be-detected).
 reads a chain of 0.5.0 once in full.
 
 **Test.** `head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored_disk` and
-`shortcut_that_is_left_over_does_not_skip_a_restored_disk`, not run without the fix.
+`shortcut_that_is_left_over_does_not_skip_a_restored_disk`, seen to fail without the fix.

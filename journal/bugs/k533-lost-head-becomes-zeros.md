@@ -13,4 +13,4 @@ No second disk can get the name, so no old holder runs beside one.
 counted on the simulated clock. The time on the standard store was not measured. [Why the check is not
 concurrent](../lost-and-restored-objects.md#the-check-before-a-creation).
 
-**Test.** `no_request_takes_the_key_of_a_lost_head`, not run without the fix.
+**Test.** `no_request_takes_the_key_of_a_lost_head`, seen to fail without the fix.

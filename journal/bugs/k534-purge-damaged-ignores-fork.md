@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `refuses_to_purge_the_lost_head_of_an_undeleted_disk_that_has_a_fork`, not run without the fix.
+**Test.** `refuses_to_purge_the_lost_head_of_an_undeleted_disk_that_has_a_fork`, seen to fail without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** One GET for each fork that a quota refuses.
 
-**Test.** `full_quota_accepts_only_the_repetition_of_the_same_fork`, not run without the fix.
+**Test.** `full_quota_accepts_only_the_repetition_of_the_same_fork`, seen to fail without the fix.

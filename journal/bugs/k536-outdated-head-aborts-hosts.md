@@ -13,5 +13,5 @@ checks the same version first.
 **Cost.** None.
 
 **Test.** `takeover_recovers_the_flushes_after_a_restored_quiesced_head`,
-`holder_closes_only_the_disk_whose_head_is_from_an_earlier_epoch` and `illegal_transition_fails_only_its_disk`, not run without
-the fix.
+`holder_closes_only_the_disk_whose_head_is_from_an_earlier_epoch` and `illegal_transition_fails_only_its_disk`, seen to fail
+without the fix.

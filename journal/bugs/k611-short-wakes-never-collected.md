@@ -9,4 +9,4 @@ script ends with 8 MiB.
 
 **Cost.** One examination for each such sleep, instead of one GET.
 
-**Test.** `collects_a_disk_whose_wakes_and_sleeps_are_all_short`, not run without the fix.
+**Test.** `collects_a_disk_whose_wakes_and_sleeps_are_all_short`, seen to fail without the fix.

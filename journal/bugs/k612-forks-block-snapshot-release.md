@@ -10,4 +10,4 @@ either case.
 
 **Cost.** A GET and a swap for each conflict.
 
-**Test.** `releases_snapshots_beside_steady_forks_of_the_current_content`, not run without the fix.
+**Test.** `releases_snapshots_beside_steady_forks_of_the_current_content`, seen to fail without the fix.

@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Test.** `usage_does_not_read_each_generation_of_another_chain`, not run without the fix.
+**Test.** `usage_does_not_read_each_generation_of_another_chain`, seen to fail without the fix.

@@ -9,4 +9,4 @@ time. A host merges the examinations of one disk. In the script, the garbage goe
 
 **Cost.** On such a disk, the pin of a fork that crashed stays until the audit.
 
-**Test.** `purge_of_one_of_many_forks_lists_the_pins_of_no_other`, not run without the fix.
+**Test.** `purge_of_one_of_many_forks_lists_the_pins_of_no_other`, seen to fail without the fix.

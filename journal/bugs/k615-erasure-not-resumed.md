@@ -11,4 +11,4 @@ all owners again.
 **Cost.** One LIST in the purge of a fork of a fork's named snapshot.
 
 **Test.** `resumes_an_erasure_after_the_last_fork_of_a_named_snapshot` and `erases_a_root_whose_last_two_purges_are_in_one_job`,
-not run without the fix.
+seen to fail without the fix.

@@ -9,4 +9,4 @@ a day.
 
 **Cost.** None.
 
-**Test.** `expires_the_snapshots_of_idle_awake_forks`, not run without the fix.
+**Test.** `expires_the_snapshots_of_idle_awake_forks`, seen to fail without the fix.

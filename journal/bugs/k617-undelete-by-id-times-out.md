@@ -8,4 +8,4 @@
 
 **Cost.** Up to 240 needless GETs for such a request.
 
-**Test.** `undelete_by_id_reads_many_incarnations_at_once`, not run without the fix.
+**Test.** `undelete_by_id_reads_many_incarnations_at_once`, seen to fail without the fix.

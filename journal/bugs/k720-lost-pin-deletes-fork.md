@@ -11,4 +11,4 @@ earlier releases.
 **Cost.** One PUT for each fork, after its answer. One more key in the DELETE of the pin, and a third LIST in each listing of
 pins, concurrent with the others.
 
-**Test.** `putting_back_any_lost_object_restores_every_disk`, not run without the fix.
+**Test.** `putting_back_any_lost_object_restores_every_disk`, seen to fail without the fix.

@@ -12,4 +12,4 @@ remains](../lost-and-restored-objects.md#what-cannot-be-detected).
 **Cost.** One LIST for each purge, and for each examination or wake that deletes anything.
 
 **Test.** `putting_back_any_rolled_back_object_restores_every_disk` and
-`keeps_the_data_of_a_fork_that_the_restored_head_of_its_parent_does_not_know`, not run without the fix.
+`keeps_the_data_of_a_fork_that_the_restored_head_of_its_parent_does_not_know`, seen to fail without the fix.

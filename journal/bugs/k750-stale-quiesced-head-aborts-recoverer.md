@@ -9,4 +9,5 @@ panic of K536 came before that swap.
 
 **Cost.** None.
 
-**Test.** `takeover_keeps_a_flush_that_follows_its_read_of_a_quiesced_head`, not run without the fix.
+**Test.** `takeover_keeps_a_flush_that_follows_its_read_of_a_quiesced_head` passes without the fix too, so it does not reach that
+order. The first test of K536 fails on the same transition.

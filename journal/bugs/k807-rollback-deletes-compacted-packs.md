@@ -10,4 +10,4 @@ maintenance has deleted nothing, the earlier version is intact, and has the same
 
 **Cost.** None.
 
-**Test.** `keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back`, not run without the fix.
+**Test.** `keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back`, seen to fail without the fix.
