@@ -1,9 +1,11 @@
-# K820: GC's requests for a disk grow with the square of its undeletes
+# K820: GC's reads grew with the square of a disk's undeletes
 
-Open. An independent test of GC's fixes found this regression. After 80 undeletes, a purge freed its packs after over a minute; 0.5.0 took 3 s.
+**Found by** an independent test of the fixes of GC. After 80 undeletes, a purge freed its packs after 72 s instead of 3.
 
-**Cause.** `find_owning_head` follows the redirects from each key that the disk has had to their end, one GET at a time.
+**Cause.** The fix of K532 followed the redirects from each key of the disk to their end.
 
-**Lead.** Remember the keys that a walk has visited.
+**Fix.** A redirect whose destination is among those keys is not followed.
 
-**Test.** `tests/reproductions/k820_undeletes_make_gc_quadratic.py`.
+**Cost.** One GET for each undelete of the disk remains, in each check.
+
+**Test.** `purge_reads_each_redirect_of_its_disk_once`, not run without the fix.

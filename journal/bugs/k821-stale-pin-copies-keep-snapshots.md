@@ -1,9 +1,12 @@
-# K821: forks that a host of 0.5.0 purges keep their parent's overwritten data
+# K821: forks that 0.5.0 purged kept their snapshots
 
-Open. An independent test of GC's fixes found this regression. 70 s after such a host had purged 40 forks, their awake parent stored 40 MiB for 1. With 16 forks it did not.
+**Found by** an independent test of the fixes of GC. 40 MiB stayed for 1.
 
-**Cause.** 0.5.0 deletes a pin but not its copy under `references/`, and `find_pinned_snapshots` trusts a listing of over 16 snapshots.
+**Cause.** 0.5.0 deletes a pin but not its copy, and the fix of K614 trusted any listing of over 16 snapshots.
 
-**Lead.** Check up to 16 in each examination, and continue while any was unneeded. That would also end [K822](k822-purged-restore-keeps-snapshots.md).
+**Fix.** An examination checks 16 snapshots at a time, and stops only once all 16 are needed. A few unneeded pins among many
+needed ones can still stay until the audit.
 
-**Test.** `tests/reproductions/k821_stale_pin_copies_keep_snapshots.py`.
+**Cost.** The pins of 16 snapshots in each such examination.
+
+**Test.** `releases_many_snapshots_whose_pins_have_left_only_their_copies`, not run without the fix.

@@ -1,7 +1,13 @@
-# K822: a purged restore keeps the data of its expired restore points
+# K822: a purged fork with many inherited snapshots kept them in its parent
 
-Open. An independent test of GC's fixes found this regression. 60 s after the purge of a restored disk with 30 snapshots, the target had 29 pins, and 30 MiB for 1.
+**Found by** an independent test of the fixes of GC. 30 MiB stayed for 1.
 
-**Cause.** A purge deletes only the pin of the fork's parent snapshot. It leaves those of inherited snapshots to the parent's examination, which trusts a listing of over 16.
+**Cause.** A purged fork deletes only its first pin, and leaves the others to its parent's examination, which since K614 trusted
+any listing of over 16 snapshots.
 
-**Test.** `tests/reproductions/k822_purged_restore_keeps_snapshots.py`.
+**Fix.** An examination checks 16 snapshots at a time, and stops only once all 16 are needed. A few unneeded pins among many
+needed ones can still stay until the audit.
+
+**Cost.** The pins of 16 snapshots in each such examination.
+
+**Test.** That of K821, which has the same line as its cause.

@@ -81,7 +81,14 @@ impl HeadStore {
     ) -> Result<Option<DiskKey>> {
         let resolve_keys = async |head_keys: BTreeSet<DiskKey>| {
             let mut owners = BTreeMap::new();
-            for key in head_keys {
+            for key in head_keys.iter().cloned() {
+                // Following each redirect to its end would read the square of the disk's undeletes.
+                if let Ok(Some(StoredHead { head, .. })) = self.read_head(requester, &key).await
+                    && head.state == DiskState::Moved
+                    && head.destination.is_some_and(|destination| head_keys.contains(&destination))
+                {
+                    continue;
+                }
                 let stored = match self.resolve_disk(requester, &key, disk_id).await {
                     Ok(resolved) => resolved.into_head(),
                     Err(EngineError::Damaged(_)) => None,

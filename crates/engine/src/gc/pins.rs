@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::{OptionFuture, try_join_all};
 use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
@@ -14,7 +13,7 @@ use crate::protocol::head::Release;
 
 /// The first pins are usually needed, and then the others are of no interest.
 const PINS_PER_PAGE: usize = 16;
-/// The snapshots whose pins are checked at once. An entry's examination of a disk with more trusts their listing.
+/// The snapshots whose pins are checked at once. If all are needed, an entry's examination trusts the listing of the rest.
 const MAX_CHECKED_SNAPSHOT_COUNT: usize = 16;
 
 pub(super) struct NeededPin {
@@ -55,16 +54,19 @@ impl<'a> GcContext<'a> {
         let mut pinned_ids = self.get_pin_store().list_pinned_snapshots(disk_id).await?;
         self.charge_operations(3 + pinned_ids.len()).await;
         pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
-        // A purged fork deletes its own pin, and has its parent examined. The audit finds the pins that a crash has left.
-        if self.scope == Scope::Entry && pinned_ids.len() > MAX_CHECKED_SNAPSHOT_COUNT {
-            return Ok(pinned_ids);
-        }
         let check_snapshot = |id: SnapshotId| async move {
             let pins = self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?;
-            Ok(Vec::from_iter((!pins.is_empty()).then_some(id)))
+            Ok::<_, EngineError>(Vec::from_iter(pins.is_empty().then_some(id)))
         };
-        let checks = stream::iter(pinned_ids).map(check_snapshot).buffered(MAX_CHECKED_SNAPSHOT_COUNT);
-        checks.try_concat().boxed().await.map(BTreeSet::from_iter)
+        for ids in Vec::from_iter(pinned_ids.clone()).chunks(MAX_CHECKED_SNAPSHOT_COUNT) {
+            let released_ids = try_join_all(ids.iter().copied().map(check_snapshot)).await?.concat();
+            // A purged fork usually deletes its pin itself. Snapshot ids are random, so these stand for the others.
+            if released_ids.is_empty() && self.scope == Scope::Entry {
+                break;
+            }
+            released_ids.iter().for_each(|id| _ = pinned_ids.remove(id));
+        }
+        Ok(pinned_ids)
     }
 
     /// Returns the first `max_count` needed pins after `cursor`, and deletes the other pins before them.

@@ -108,7 +108,7 @@ async fn releases_snapshots_beside_steady_forks_of_the_current_content() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn purge_of_one_of_many_forks_lists_the_pins_of_no_other() {
+async fn purge_of_one_of_many_forks_lists_the_pins_of_few_others() {
     let cluster = Cluster::default();
     let host = start_host(&cluster).await;
     host.create_filled_disk("template", 4).await;
@@ -121,7 +121,8 @@ async fn purge_of_one_of_many_forks_lists_the_pins_of_no_other() {
     sleep_seconds(20).await;
     let list_count =
         requests.lock().iter().filter(|(method, key)| *method == Method::List && key.starts_with("pins/")).count();
-    assert!(list_count <= 4, "list_count={list_count}");
+    // Two for each of 16 snapshots.
+    assert!(list_count <= 36, "list_count={list_count}");
     assert_eq!(read_head(&cluster, "template").count_snapshots(), 99);
 }
 
@@ -167,4 +168,42 @@ async fn expires_the_snapshots_of_idle_awake_forks() {
         host.engine.list_snapshots(&name).await.unwrap().len()
     };
     assert_eq!(futures::future::join_all((0..200).map(count_snapshots)).await.iter().sum::<usize>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_many_snapshots_whose_pins_have_left_only_their_copies() {
+    let cluster = Cluster::default();
+    let host = start_host(&cluster).await;
+    host.create_filled_disk("template", 4).await;
+    for index in 0..41 {
+        fork_current_content(&host, &format!("fork-{index}"), "template").await;
+    }
+    sleep_seconds(10).await;
+    let before = cluster.store.copy();
+    for index in 1..41 {
+        host.delete_disk(&format!("fork-{index}")).await;
+    }
+    sleep_seconds(60).await;
+    // Release 0.5.0 deletes no copy.
+    for key in before.list_keys("references/").into_iter().chain(before.list_keys("heads/template/")) {
+        cluster.store.set_object(&key, before.get_object(&key));
+    }
+    host.delete_disk("fork-0").await;
+    sleep_seconds(60).await;
+    assert_eq!(read_head(&cluster, "template").count_snapshots(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_reads_each_redirect_of_its_disk_once() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let host = start_host(&cluster).await;
+    host.create_filled_disk("disk", 4).await;
+    for _ in 0..40 {
+        host.engine.soft_delete_disk(&name).await.unwrap();
+        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+    }
+    sleep_seconds(300).await;
+    host.delete_disk("disk").await;
+    sleep_seconds(20).await;
+    cluster.assert_no_data();
 }
