@@ -238,7 +238,7 @@ class Fleet:
         self.starts[name] = (attachment["id"], time.monotonic())
         if attachment["id"] != known_id:
             log_event(event, name, host=attachment["host"], uri=attachment["uri"])
-        return attachment["id"]
+        return str(attachment["id"])
 
     def reconcile_awake_disk(self, name: str, idle_seconds: int) -> None:
         path = f"/v1/disks/{quote(name)}"

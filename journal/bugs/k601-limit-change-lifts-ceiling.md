@@ -12,4 +12,4 @@ lifted the limit too. They are now charged, and no further such bypass begins un
 
 **Cost.** None without limits. A throttled guest pays for its queued requests after a refused conditional sleep, instead of not at all.
 
-**Tests.** `change_of_limits_keeps_the_amount_that_is_owed`, and `bypass_releases_waiting_requests_and_keeps_the_limits`, which had asserted that a bypass is free.
+**Tests.** Each was seen to fail without its fix: `change_of_limits_keeps_the_amount_that_is_owed`, `lower_limit_neither_raises_nor_forgives_what_is_owed`, and `bypass_releases_waiting_requests_and_keeps_the_limits`, which had asserted that a bypass is free.

@@ -6,4 +6,4 @@
 
 **Fix.** The error has the line's number and the parser's message only. It costs nothing.
 
-**Test.** `syntax_error_names_its_line_without_quoting_it`.
+**Test.** `syntax_error_names_its_line_without_quoting_it`, seen to fail without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a file must be corrected before the upgrade.
 
-**Tests.** Two cases of `errors_name_the_cause_but_not_the_token`, and `accepts_prefixes_that_nest_at_a_separator`.
+**Tests.** Two cases of `errors_name_the_cause_but_not_the_token`, which was seen to fail without the fix, and `accepts_prefixes_that_nest_at_a_separator`.

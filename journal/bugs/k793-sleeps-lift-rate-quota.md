@@ -16,4 +16,4 @@
 
 **Open.** `disk-iops` and `disk-bandwidth` bind one attachment, so a token without a rate quota still exceeds them by waking again, as it can with a new fork.
 
-**Test.** `repeated_sleeps_do_not_lift_a_quota`.
+**Test.** `repeated_sleeps_do_not_lift_a_quota`, seen to fail without the fix.
