@@ -103,6 +103,10 @@ impl DescriptorStore {
         self.read_hedged_descriptor(class, log_id, self.hedges.choose_copy_count(class, 0)).await
     }
 
+    pub async fn has_descriptor(&self, log_id: LogId) -> bool {
+        self.store.get(Class::Control.into(), &keys::format_descriptor_key(log_id), None).await.is_some()
+    }
+
     /// Sends `copy_count` identical requests. Repeats a read whose response cannot be decoded, since that may have been
     /// corrupted in transit.
     pub async fn read_hedged_descriptor(

@@ -88,10 +88,8 @@ impl DiskManager {
     /// the bucket has exactly the logs that began before it was made, and its own.
     pub async fn compare_log(&self, other_id: Option<LogId>) -> (LogId, bool) {
         let own_id = self.logs.wait_for_active().await.id;
-        let Some(key) = other_id.filter(|id| *id != own_id).map(wakedisk_format::keys::format_descriptor_key) else {
-            return (own_id, true);
-        };
-        (own_id, self.store.get(Class::Control.into(), &key, None).await.is_some())
+        let Some(other_id) = other_id.filter(|id| *id != own_id) else { return (own_id, true) };
+        (own_id, self.descriptors.has_descriptor(other_id).await)
     }
 
     /// Returns what [`Self::write_cordon`] last stored under this host's name.

@@ -12,7 +12,7 @@ use wakedisk_format::{
 use wakedisk_store::Environment;
 
 use super::binding::Effect;
-use super::catalog::{TenantETags, TenantInfo};
+use super::info::{TenantETags, TenantInfo};
 use super::key_store::COMMAND_TIMEOUT;
 use super::main_objects::update_main_object;
 use super::markers::{add_key, check_keys, find_key_index, require_record, resolve_state};

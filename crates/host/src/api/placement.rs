@@ -208,8 +208,11 @@ impl Daemon {
             return self.wake_on_this_host(name, request).await;
         }
         let mut request = WakeRequest { on: None, ..request.clone() };
-        let hosts = self.list_registered_hosts(MAX_LISTING_AGE).await?;
-        if hosts.iter().any(|host| host.log_id == log_id && is_discarding_release(&host.version)) {
+        // A placed wake must not wait for a listing: the probes of the next ones would not show it.
+        if self.hosts.find_version(log_id).is_none() {
+            self.list_registered_hosts(Duration::ZERO).await?;
+        }
+        if self.hosts.find_version(log_id).is_some_and(|version| is_discarding_release(&version)) {
             // That release refuses the field, and treats every wake as if it were set.
             if !std::mem::take(&mut request.discard_unflushed) && !request.force {
                 self.check_no_guest_elsewhere(name, api_url).await?;

@@ -19,6 +19,8 @@ const PLACEMENT_TIME_CONSTANT: Duration = Duration::from_secs(10);
 pub struct HostDirectory {
     /// The latest listing of hosts, and when it was started.
     listing: Mutex<Option<(Instant, Vec<HostInfo>)>>,
+    /// The release of each log in `listing`, which can be read while that is being renewed.
+    versions: parking_lot::Mutex<BTreeMap<LogId, String>>,
     pub placements: parking_lot::Mutex<RecentPlacements>,
     probes: parking_lot::Mutex<BTreeMap<LogId, Weak<ProbeQueue>>>,
 }
@@ -46,8 +48,14 @@ impl HostDirectory {
         let known_hosts = listing.as_ref().filter(|_| !max_age.is_zero()).map_or(&[][..], |(_, hosts)| hosts);
         let mut hosts = engine.list_hosts(known_hosts).await?;
         hosts.sort_by(|left, right| (&left.name, &left.api_url).cmp(&(&right.name, &right.api_url)));
+        *self.versions.lock() = hosts.iter().map(|host| (host.log_id, host.version.clone())).collect();
         *listing = Some((start, hosts.clone()));
         Ok(hosts)
+    }
+
+    /// Returns the release of the host of `log_id`, if the latest listing has that log.
+    pub fn find_version(&self, log_id: LogId) -> Option<String> {
+        self.versions.lock().get(&log_id).cloned()
     }
 
     /// Returns the result of a probe of `log_id` that began after this call, which may be `send_probe`. Only one runs at
