@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ApiError, ErrorKind};
+use wakedisk_api::ErrorKind;
 use wakedisk_engine::{AttachmentId, DiskName, EngineError, TenantName};
 use wakedisk_journal::WriteJournal;
 
@@ -66,24 +66,6 @@ async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId,
     }
     exports.pending_resumptions.lock().remove(&attachment_id);
     exports.postponement_causes.lock().remove(&attachment_id);
-}
-
-/// Fails with the cause of the postponement if this process has yet to resume the attachment of the disk `name`, which a
-/// wake would end. One that `is_forced` may do so, unless it lacks the same key. The caller runs exclusively.
-pub(super) async fn check_no_pending_resumption(exports: &Exports, name: &DiskName, is_forced: bool) -> HostResult<()> {
-    if exports.pending_resumptions.lock().is_empty() {
-        return Ok(());
-    }
-    let info = exports.engine.get_disk_info(name).await?;
-    let attachment_id = info.details.interrupted_holder.map(|last| last.attachment_id).or(info.attachment_id);
-    let Some(id) = attachment_id.filter(|id| exports.pending_resumptions.lock().contains(id)) else { return Ok(()) };
-    let cause = exports.postponement_causes.lock().get(&id).cloned();
-    let ApiError { kind, message, .. } = cause.unwrap_or_else(|| ApiError::new(ErrorKind::Busy, "it has just started"));
-    if is_forced && kind != ErrorKind::KeyUnavailable {
-        return Ok(());
-    }
-    let host_name = &exports.config.engine.host_name;
-    Err(HostError::new(kind, format!("host {host_name} has yet to resume the guest of disk {name}: {message}")))
 }
 
 /// Makes one attempt. It fails with `busy` or `key_unavailable` if a later one may succeed.

@@ -18,9 +18,8 @@ use wakedisk_backup::{Backup, BackupError, Catalog, JobRequest, JobResult, Resto
 use wakedisk_engine::{DiskName, is_replica_name};
 
 use super::Routes;
-use super::deletion::parse_disk_id;
 use super::disks::describe_creation;
-use super::extract::{JsonBody, NamePath, PathSegments, QueryParameters, parse_name, parse_new_name};
+use super::extract::{JsonBody, NamePath, PathSegments, QueryParameters, parse_disk_id, parse_name, parse_new_name};
 use super::maintenance::stream_progress;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};

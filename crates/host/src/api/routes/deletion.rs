@@ -15,7 +15,7 @@ use wakedisk_engine::{DeletedDiskInfo, DiskId, DiskKey, DiskName, EngineError, d
 use super::Routes;
 use super::backup::refuse_used_replica;
 use super::disks::describe_creation;
-use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_new_name};
+use super::extract::{JsonBody, NamePath, Origin, QueryParameters, parse_disk_id, parse_new_name};
 use crate::auth::restrictions::Restrictions;
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
@@ -28,11 +28,6 @@ pub fn build_routes() -> Routes {
         .routes(routes!(delete_or_purge_disk))
         .routes(routes!(undelete_disk))
         .routes(routes!(list_deleted_disks))
-}
-
-pub(super) fn parse_disk_id(text: String) -> HostResult<DiskId> {
-    text.parse()
-        .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
 }
 
 pub(super) fn parse_cursor(text: String) -> HostResult<DiskKey> {

@@ -8,11 +8,16 @@ use axum::http::request::Parts;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use wakedisk_api::{ApiError, Client, ErrorKind, FORWARDED_HEADER};
-use wakedisk_engine::{DiskName, HolderInfo, TenantName, is_replica_name};
+use wakedisk_engine::{DiskId, DiskName, HolderInfo, TenantName, is_replica_name};
 
 use crate::cluster::peers::PROBE_TIMEOUT;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+
+pub fn parse_disk_id(text: String) -> HostResult<DiskId> {
+    text.parse()
+        .map_err(|_| HostError::invalid_argument(format!("invalid id {text:?}: expected the id of a deleted disk")))
+}
 
 pub fn parse_name(text: &str) -> HostResult<DiskName> {
     text.parse::<DiskName>().map_err(|error| HostError::invalid_argument(error.to_string()))

@@ -9,8 +9,8 @@ use wakedisk_api::{ApiError, ContentUsage, DiskUsage, SnapshotUsage, TotalUsage,
 use wakedisk_engine::{Account, UsageCursor, UsagePage, UsageScan};
 
 use super::Routes;
-use super::deletion::{parse_cursor, parse_disk_id};
-use super::extract::{NamePath, QueryParameters, parse_tenant};
+use super::deletion::parse_cursor;
+use super::extract::{NamePath, QueryParameters, parse_disk_id, parse_tenant};
 use super::listing::resolve_prefix;
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;

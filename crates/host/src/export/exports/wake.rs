@@ -4,15 +4,32 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use tokio::time::Instant;
-use wakedisk_api::{Attachment, ErrorKind, Protocol, WakeRequest};
+use wakedisk_api::{ApiError, Attachment, ErrorKind, Protocol, WakeRequest};
 use wakedisk_engine::{Creation, DiskName, ForkSpecification, WakeMode};
 
 use super::{DropGuard, ExportSource, Exports};
 use crate::error::{HostError, HostResult};
 use crate::export::Phase;
 use crate::export::limiter::merge_limits;
-use crate::export::resumption::check_no_pending_resumption;
 use crate::sockets::SocketOptions;
+
+/// Fails with the cause of the postponement if this process has yet to resume the attachment of the disk `name`, which a
+/// wake would end. One that `is_forced` may do so, unless it lacks the same key. The caller runs exclusively.
+async fn check_no_pending_resumption(exports: &Exports, name: &DiskName, is_forced: bool) -> HostResult<()> {
+    if exports.pending_resumptions.lock().is_empty() {
+        return Ok(());
+    }
+    let info = exports.engine.get_disk_info(name).await?;
+    let attachment_id = info.details.interrupted_holder.map(|last| last.attachment_id).or(info.attachment_id);
+    let Some(id) = attachment_id.filter(|id| exports.pending_resumptions.lock().contains(id)) else { return Ok(()) };
+    let cause = exports.postponement_causes.lock().get(&id).cloned();
+    let ApiError { kind, message, .. } = cause.unwrap_or_else(|| ApiError::new(ErrorKind::Busy, "it has just started"));
+    if is_forced && kind != ErrorKind::KeyUnavailable {
+        return Ok(());
+    }
+    let host_name = &exports.config.engine.host_name;
+    Err(HostError::new(kind, format!("host {host_name} has yet to resume the guest of disk {name}: {message}")))
+}
 
 impl Exports {
     /// Wakes the disk `name` on this host, whatever `request.on` says.
