@@ -14,3 +14,5 @@ counted on the simulated clock. The time on the standard store was not measured.
 concurrent](../lost-and-restored-objects.md#the-check-before-a-creation).
 
 **Test.** `no_request_takes_the_key_of_a_lost_head`, seen to fail without the fix.
+
+**Measured.** `bench start`, three alternating runs on 32 idle cores: p50 365 ms (364–378) on 0.5.0, and 427 (422–429) with all fixes of this release.
