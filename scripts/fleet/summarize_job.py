@@ -5,6 +5,7 @@ import argparse
 import json
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,13 @@ from summarize import (
 INCOMPLETE_PREFIX = "incomplete report: "
 INTERVAL_SECONDS = 2
 SLOWEST_COUNT = 5
+REQUEST_METRIC = re.compile(r'store_requests_total\{class="(\w+)",method="(\w+)"\}')
+EVENT_METRICS = [
+    "checkpoints",
+    "log_server_failures",
+    "log_server_fallback_records",
+    "recoveries",
+]
 # Each role's columns: the counters that a column sums, and their unit.
 Columns = dict[str, tuple[str, float]]
 MACHINE_COLUMNS: Columns = {
@@ -135,6 +143,30 @@ def format_store_rates(
     return {title: f"{sum(rates):.0f}" for title, rates in columns.items()}
 
 
+def print_host_totals(machines: list[MachineResult], start: float, end: float) -> None:
+    """Prints the hosts' requests with their retries, their events, and the mean of each of their timers."""
+    totals: defaultdict[str, float] = defaultdict(float)
+    delayed_host_count = 0
+    for machine in machines:
+        samples = select_period(machine.samples, start, end)
+        if len(samples) > 1 and not machine.has_role("shard"):
+            increases = {k: v - samples[0].get(k, 0) for k, v in samples[-1].items()}
+            delayed_host_count += increases.get("memory_delayed_writes_total", 0) > 0
+            for name, increase in increases.items():
+                totals[name] += increase
+    requests, means = [], []
+    for name, total in sorted(totals.items()):
+        if total and (match := REQUEST_METRIC.fullmatch(name)):
+            requests.append(f"{match[1]}_{match[2]}={total:.0f}")
+        elif total and name.endswith("_seconds_count"):
+            timer = name.removesuffix("_seconds_count")
+            means.append(f"{timer}={totals[f'{timer}_seconds_sum'] / total * 1e3:.2f}")
+    events = (f"{name}={totals[f'{name}_total']:.0f}" for name in EVENT_METRICS)
+    print("  requests:", *requests)
+    print("  events:", *events, f"hosts_that_delayed_writes={delayed_host_count}")
+    print("  mean ms:", *means)
+
+
 def print_usage(machines: list[MachineResult], start: float, end: float) -> None:
     start, end = start - 1, max(end, start + INTERVAL_SECONDS) + 1
     for role, role_columns in ROLE_COLUMNS.items():
@@ -148,6 +180,7 @@ def print_usage(machines: list[MachineResult], start: float, end: float) -> None
         print(f"  {role}:", *cells)
     rates = format_store_rates(machines, start, end)
     print("  store:", *(f"{title}={rate}" for title, rate in rates.items()))
+    print_host_totals(machines, start, end)
 
 
 def print_slowest(

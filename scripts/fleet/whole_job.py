@@ -13,6 +13,8 @@ ZONE_COUNT = 3
 # The fixed time of `bench fleet` between the load and the sleeps.
 DRAIN_SECONDS = 4
 WAVE_SECONDS = 8
+# Of each partition.
+STANDARD_WRITE_RATE, STANDARD_READ_RATE = 3500, 5500
 PHASES = ["preparation", "wake", "steady", "recovery", "sleep", "verification"]
 
 
@@ -37,6 +39,12 @@ class WholeJob(Flush):
         add("--hosts-per-machine", type=int, default=1, choices=range(1, 11))
         add("--log-server-capacity", default="8G")
         add("--partitions", type=int, default=4, help="of the store")
+        add(
+            "--store-share",
+            type=float,
+            default=1,
+            help="multiplies the store's rate limits, for a fleet of that fraction of the full size",
+        )
         add(
             "--read-back-waves",
             type=int,
@@ -69,7 +77,11 @@ class WholeJob(Flush):
         """The store always has the standard latency, and has its rate limits from the wakes to the read-back."""
         machine.start_shard("--write-rate 0 --read-rate 0")
         machine.wait_until(self.times["wake"] - 1)
-        machine.configure_shard(partition_count=self.args.partitions)
+        machine.configure_shard(
+            partition_count=self.args.partitions,
+            write_rate=round(STANDARD_WRITE_RATE * self.args.store_share),
+            read_rate=round(STANDARD_READ_RATE * self.args.store_share),
+        )
         machine.wait_until(self.times["verification"] - HOST_START_SECONDS)
         machine.configure_shard(write_rate=0, read_rate=0)
 
