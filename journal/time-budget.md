@@ -126,3 +126,31 @@ readers' requests, and its connections then time out. Only waves worked.
 taken over. The survivors' flush p99 went from 147 to 164 ms. An earlier run, whose survivors had no disks because of a wrong option, took 6.5 s. The failure on one machine was therefore that machine's.
 
 **Uploads did delay appends** on a full link: see [uplink.md](uplink.md#appends-to-log-servers).
+
+## The third table, at dfededc3
+
+The same scenario and sizes, on new machines, with the fixes of 0.6.0 and [recovery's priority](recovery-priority.md), and before the changes of [zone-loss.md](zone-loss.md). One run. These machines lost more
+CPU time to steal than the earlier ones: 0.8 of 6 cores on the median host, and up to 3.8. The read-back was left out. Requests by class are the hosts' attempts, which include refused ones.
+
+| | Wake of 100,000 disks | Steady flushes, 498,000/s | Recovery of 33,600 disks | The same beside 1,000 sandboxes a second | Sleep of 100,000 |
+|---|---|---|---|---|---|
+| Time | **18.8** | **11.9 ms** at p50 | **24.1** | **64.0; only after the limits were lifted at 57** | **19.2** |
+| Limit | 7.1 | 2.7 ms | 8.1 | 8.1 | 14.3 |
+| 50% / 90% / last machine | 16.5 / 17.9 / 18.8 | Their p99: 115 / 445 / 4,463 ms | 19.9 / 23.4 / 24.1 | 58.9 / 63.0 / 64.0 | 15.9 / 17.4 / 19.2 |
+| One request, p50 / p99 | 4,673 / 7,613 | 11.9 / 508 | 15,452 / 22,196. Survivors' flushes: 14.5 / **3,632** | 55,231 / 63,418. Survivors' flushes: 27.6 / **4,320**, and 10.7 / 278 before | 3,360 / 11,635 |
+| Computing: the host; its guests | 7%; 2% | 23%; 8% | 32%; 12% | 28%; 10% | 8%; 1% |
+| Sending: the router and the tunnel | 5%, for 0.7 MB/s | 7%, for 46 MB/s | 7%, for 51 MB/s | 8%, for 48 MB/s | 8%, for 8 MB/s |
+| Stolen | 8% | 13% | 8% | 12% | 3% |
+| The drive is busy | 1% | 4%; a server's 69% | 5%; a server's 63% | 6%; a server's 44% | 3% |
+| Waiting | 78%, for the write limit: 3.0 PUTs and 3.2 GETs for each disk, beside 37,000 PUTs of checkpoints | 49%. A mean flush takes 24 ms in the host, a probe of its link 10, and the server's sync 1.2 | 41%, for both limits: 6.2 PUTs and 7.1 GETs for each disk, 6.0 GETs for its first read, and 6,700 PUTs/s of checkpoints | 42%, for the write limit, of which checkpoints took over half | 80%, for the write limit, of which deletions took 3,000/s |
+| Why the last were last | No tail | The last five had lost 2.0 to 3.7 cores to steal | No tail. Each log was recovered once | No log but two was recovered under the limits | The last hosts had lost 3.5 to 3.7 cores |
+
+**What the slowest flushes wait for.** The five slowest survivors, with a p99 of 12 to 27 s, had lost 1.9 to 3.4 cores to steal, and their guests' open loop never caught up. That is the rig. But the 63 survivors that lost less than one core
+also noticed: their median p99 went from 87 to 269 ms, and to 1,413 beside sandboxes. Writes waited for memory on 15 of 83 survivors, and on 18 beside sandboxes. Dirty data stood at 800 of 1,024 MiB on every host, so a takeover's
+reservation was enough to stop them.
+
+**Changes of server groups feed the overload.** Under the steady load, hosts gave up a member 477 times in 46 s, mostly as slow. Each change checkpoints 800 disks, so the store took 9,000 PUTs/s instead of 4,900. Beside sandboxes the
+survivors gave up 692 members in 50 s, took 382,000 checkpoints, and sent 1.1 million records to the throttled bucket. Recovery got 166,000 attempts at a PUT in that time, and checkpoints 532,000. My guess from the simulation, that recovery's
+priority had settled this row, was wrong: the simulation had no slow servers and no checkpoints to speak of.
+
+**Without throttling,** six hosts of the same size recovered two in 14.1 s, and the survivors' p99 went from 26 to 994 ms. So the store's limit is not the only cause.
