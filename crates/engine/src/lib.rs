@@ -37,7 +37,7 @@ pub use lifecycle::{
     describe_missing_deleted_disk,
 };
 pub use log::LogServerInfo;
-pub use metrics::{Metric, MetricKind};
+pub use metrics::{Metric, MetricKind, RecordDurations};
 pub use quota::{Quotas, find_accounts};
 pub use takeover::{AttachmentState, BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 pub use tenants::{

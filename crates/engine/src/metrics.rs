@@ -1,6 +1,8 @@
-//! The engine's counters and gauges.
+//! The engine's counters, gauges and histograms.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum MetricKind {
@@ -28,12 +30,28 @@ impl Metric {
     }
 }
 
+/// The parts of the time for which a record waits for log servers, in seconds.
+pub struct RecordDurations {
+    /// From its arrival in the log until its batch is sent.
+    pub queue: Histogram,
+    /// From then until the host has read the answers of a quorum.
+    pub quorum: Histogram,
+}
+
+impl Default for RecordDurations {
+    fn default() -> Self {
+        let [queue, quorum] = [(); 2].map(|()| Histogram::new(exponential_buckets(50e-6, 2.0, 16)));
+        Self { queue, quorum }
+    }
+}
+
 /// Defines each counter once, with its metric name and help text.
 macro_rules! define_counters {
     ($($field:ident => $name:literal, $help:literal;)*) => {
         #[derive(Default)]
         pub(crate) struct Counters {
             $(pub $field: AtomicU64,)*
+            pub record_durations: RecordDurations,
         }
 
         impl Counters {

@@ -11,7 +11,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use wakedisk_engine::{Metric, MetricKind};
+use wakedisk_engine::{Metric, MetricKind, RecordDurations};
 
 pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PREFIX: &str = "wakedisk";
@@ -90,8 +90,8 @@ impl Metrics {
         self.shards[self.next_shard_index.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT].clone()
     }
 
-    /// Encodes these metrics and `samples` in the OpenMetrics text format.
-    pub fn encode_text(&self, mut samples: Vec<Metric>) -> String {
+    /// Encodes these metrics, `samples` and `record_durations` in the OpenMetrics text format.
+    pub fn encode_text(&self, mut samples: Vec<Metric>, record_durations: Option<&RecordDurations>) -> String {
         samples.extend(GUEST_COUNTERS.iter().enumerate().map(|(index, &(name, help))| {
             let total: u64 = self.shards.iter().map(|shard| shard.0[index].load(Ordering::Relaxed)).sum();
             Metric::from_count(name, help, total)
@@ -103,6 +103,10 @@ impl Metrics {
             "Time from a wake request to its export",
             self.wake_duration.clone(),
         );
+        if let Some(RecordDurations { queue, quorum }) = record_durations {
+            registry.register("log_server_queue_seconds", "Time until a record's batch is sent", queue.clone());
+            registry.register("log_server_quorum_seconds", "Time from then until a quorum has it", quorum.clone());
+        }
         registry.register("lost_exports", "Exports that failed permanently", self.lost_exports.clone());
         registry.register("api_refused_requests", "API requests that were refused", self.refused_requests.clone());
         registry.register(

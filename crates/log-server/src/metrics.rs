@@ -17,16 +17,21 @@ pub struct Metrics {
     pub request_errors: CounterByLabel,
     pub refused_connections: CounterByLabel,
     pub commit_seconds: Histogram,
+    pub batch_wait_seconds: Histogram,
+    pub batch_commit_seconds: Histogram,
     pub connections: Gauge,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
+        let create_histogram = || Histogram::new(exponential_buckets(50e-6, 2.0, 16));
         Self {
             requests: Family::default(),
             request_errors: Family::default(),
             refused_connections: Family::default(),
-            commit_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 16)),
+            commit_seconds: create_histogram(),
+            batch_wait_seconds: create_histogram(),
+            batch_commit_seconds: create_histogram(),
             connections: Gauge::default(),
         }
     }
@@ -40,6 +45,16 @@ impl Metrics {
         registry.register("request_errors", "Failed requests by error", self.request_errors.clone());
         registry.register("refused_connections", "Refused connections by cause", self.refused_connections.clone());
         registry.register("commit_seconds", "Time to write and sync a group of batches", self.commit_seconds.clone());
+        for (name, help, histogram) in [
+            (
+                "batch_wait_seconds",
+                "Estimated time that a batch waits for the previous group",
+                &self.batch_wait_seconds,
+            ),
+            ("batch_commit_seconds", "Time to write and sync a batch's group", &self.batch_commit_seconds),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
         registry.register("connections", "Open connections", self.connections.clone());
         for (name, help, value) in [
             ("written_bytes", "Bytes of batches that were written, with padding", journal.get_written_bytes()),

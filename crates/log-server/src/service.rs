@@ -136,10 +136,12 @@ impl Service {
         let mut connection = Connection { service: self, socket, channel, commit, polling };
         let mut token = connection.receive_hello()?;
         drop(handshake_permit);
-        let mut token_checked_at = Instant::now();
+        let (mut token_checked_at, mut received_at) = (Instant::now(), Instant::now());
         loop {
+            // Requests that arrived while this thread was busy have waited for half of that time, on average.
+            let wait = if connection.read_waiting_input()? { received_at.elapsed() / 2 } else { Duration::ZERO };
             let _permit = connection.receive_frame()?;
-            let received_at = Instant::now();
+            received_at = Instant::now();
             if received_at - token_checked_at > TOKEN_CHECK_INTERVAL {
                 token_checked_at = received_at;
                 if !self.credentials.is_host_token(&token) {
@@ -148,7 +150,7 @@ impl Service {
             }
             let result = connection.start_requests(&mut token);
             // Also after an error, so that the segments return to their streams.
-            connection.sync_batches(received_at);
+            connection.sync_batches(wait, received_at);
             result.and_then(|()| connection.send_responses())?;
         }
     }
@@ -206,6 +208,12 @@ impl<'a> Connection<'a> {
         encode_frame(request_id, result.clone(), &mut self.channel.output);
         self.send_responses()?;
         result.map(|_| token).map_err(io::Error::other)
+    }
+
+    /// Reads without blocking. Returns whether there is any input.
+    fn read_waiting_input(&mut self) -> io::Result<bool> {
+        ignore_would_block(self.channel.read_from(&mut NonBlockingReader(self.socket)))?;
+        Ok(self.channel.has_input())
     }
 
     /// Waits until at least one request is complete. Returns the permit for its memory, if it is large.
@@ -267,12 +275,17 @@ impl<'a> Connection<'a> {
         self.send_responses()
     }
 
-    fn sync_batches(&mut self, received_at: Instant) {
+    fn sync_batches(&mut self, wait: Duration, received_at: Instant) {
         if self.commit.has_unsynced_writes() {
             let mut results = Vec::new();
             self.commit.sync_batches(|request_id, result| results.push((request_id, result)));
-            results.into_iter().for_each(|(request_id, result)| self.queue_response(request_id, result));
-            self.service.metrics.commit_seconds.observe(received_at.elapsed().as_secs_f64());
+            let (metrics, seconds) = (&self.service.metrics, received_at.elapsed().as_secs_f64());
+            metrics.commit_seconds.observe(seconds);
+            for (request_id, result) in results {
+                self.queue_response(request_id, result);
+                metrics.batch_wait_seconds.observe(wait.as_secs_f64());
+                metrics.batch_commit_seconds.observe(seconds);
+            }
         }
     }
 

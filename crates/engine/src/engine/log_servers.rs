@@ -14,7 +14,7 @@ use crate::bucket::{DescriptorStore, FormatGate, LogServers};
 use crate::config::{EngineConfig, StartKind};
 use crate::error::{EngineError, Result};
 use crate::log::{LogServerInfo, ServerPool};
-use crate::metrics::Metric;
+use crate::metrics::{Metric, RecordDurations};
 use crate::util::supervisor::Supervisor;
 
 /// The host works without its log servers, so its start waits no longer than this for their first answers.
@@ -95,6 +95,11 @@ impl Engine {
         servers
             .map(|(index, server)| LogServerInfo { is_member: member_indices.contains(&index), ..server.get_info() })
             .collect()
+    }
+
+    /// Returns `None` on a host without log servers.
+    pub fn get_record_durations(&self) -> Option<&RecordDurations> {
+        (!self.config.log_servers.is_empty()).then(|| &self.counters.record_durations)
     }
 
     pub(super) fn get_log_server_metrics(&self) -> Vec<Metric> {

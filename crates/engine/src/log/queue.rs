@@ -50,6 +50,7 @@ struct PendingRecord {
     /// The recent bytes of its disk when it arrived.
     disk_bytes: f64,
     checkpoint_rank: Sequence,
+    appended_at: Instant,
     /// When it was queued for the main bucket, which keeps sending it until it is durable.
     main_queued_at: Option<Instant>,
     /// It was queued for the fast tier, and has not been redirected since.
@@ -84,6 +85,10 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    pub fn get_record_count(&self) -> usize {
+        self.sequences.len()
+    }
+
     pub fn get_priority(&self) -> Priority {
         if self.route.is_large { Priority::LargeCommit } else { Priority::SmallCommit }
     }
@@ -134,6 +139,11 @@ impl LogQueue {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// `sequence` is that of a pending record.
+    pub fn get_append_time(&self, sequence: Sequence) -> Instant {
+        self.pending[&sequence].appended_at
     }
 
     pub fn count_waiting_records(&self, destination: Destination, is_large: bool) -> usize {
@@ -210,8 +220,16 @@ impl LogQueue {
         let entry = CommitEntry::new(disk.disk_key.clone(), id, &bytes, false);
         let checkpoint_rank = *disk.checkpoint_rank.get_or_insert(sequence);
         let (durability, main_queued_at, is_in_fast_tier) = (disk.durability.clone(), None, false);
-        let record =
-            PendingRecord { entry, bytes, durability, disk_bytes, checkpoint_rank, main_queued_at, is_in_fast_tier };
+        let record = PendingRecord {
+            entry,
+            bytes,
+            durability,
+            disk_bytes,
+            checkpoint_rank,
+            appended_at: now,
+            main_queued_at,
+            is_in_fast_tier,
+        };
         self.pending.insert(sequence, record);
         self.enqueue_record(sequence, route, now);
         Some(route)

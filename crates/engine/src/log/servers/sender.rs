@@ -120,7 +120,11 @@ impl ServerLog {
         match outcome {
             // Rule `CountOnlyWithinHeartbeatLease`: a log whose servers cannot be fenced is abandoned once this lease has ended.
             Some(Outcome::Durable(request)) if log.has_valid_lease() => match request.batch {
-                Some((_, batch)) => log.acknowledge_batch(batch, request.first_sent_at, |_, _| {}),
+                Some((_, batch)) => {
+                    let (record_count, seconds) = (batch.get_record_count(), request.added_at.elapsed().as_secs_f64());
+                    log.acknowledge_batch(batch, request.first_sent_at, |_, _| {});
+                    (0..record_count).for_each(|_| log.counters.record_durations.quorum.observe(seconds));
+                }
                 None => log.record_commit(request.number, request.first_sent_at),
             },
             Some(Outcome::Durable(request) | Outcome::Failed(request)) => {
@@ -202,8 +206,11 @@ fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large
     if sequences.is_empty() {
         return None;
     }
-    let number = log.ownership.confirmations.begin_request();
-    let mut batch = queue.take_batch(route, sequences, number, Instant::now());
+    let (number, now) = (log.ownership.confirmations.begin_request(), Instant::now());
+    for sequence in &sequences {
+        log.counters.record_durations.queue.observe((now - queue.get_append_time(*sequence)).as_secs_f64());
+    }
+    let mut batch = queue.take_batch(route, sequences, number, now);
     let (entries, records) = (std::mem::take(&mut batch.entries), std::mem::take(&mut batch.records));
     let (batch_number, targets) = state.add_request(number, Some(batch), log.environment.get_boot_time());
     Some(Transmission { targets, batch: Some((batch_number, entries, records)) })

@@ -57,7 +57,7 @@ pub(super) struct PendingRequest {
     pub first_sent_at: Duration,
     /// Its records are queued for the main bucket too.
     pub is_overdue: bool,
-    added_at: Instant,
+    pub added_at: Instant,
     kind: RequestKind,
     group_number: u32,
     success_count: usize,

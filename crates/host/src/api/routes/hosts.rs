@@ -64,7 +64,8 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     let overflow_count = budget.get_overflow_count();
     samples.push(Metric::from_count("journal_overflows", "Times that a write journal had no space", overflow_count));
     samples.extend(gauges.map(|(name, help, value)| Metric::from_gauge(name, help, value)));
-    ([(CONTENT_TYPE, crate::metrics::METRICS_CONTENT_TYPE)], daemon.metrics.encode_text(samples))
+    let text = daemon.metrics.encode_text(samples, daemon.engine.get_record_durations());
+    ([(CONTENT_TYPE, crate::metrics::METRICS_CONTENT_TYPE)], text)
 }
 
 /// Describe this host
