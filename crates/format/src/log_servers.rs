@@ -23,7 +23,7 @@ pub struct ServerMember {
     pub incarnation: StreamIncarnation,
 }
 
-/// Log servers in different zones, which are all sent the same numbered batches. Its members never change.
+/// Log servers in different zones, which are all sent the same numbered batches. It may lose a member, but gains none.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ServerGroup {
     /// Unique in the log.

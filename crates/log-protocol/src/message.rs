@@ -170,7 +170,7 @@ pub struct ServerStatus {
     /// The limit on the space of all streams of one log.
     pub max_log_bytes: u64,
     pub stream_count: u64,
-    /// The streams that accept appends.
+    /// The streams that accept appends, except those that their hosts have stopped using.
     pub open_stream_count: u64,
     pub damaged_stream_count: u64,
 }

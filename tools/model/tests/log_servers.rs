@@ -17,6 +17,7 @@ const SERVER_FAULTS: LogServerModel = LogServerModel {
     has_moved_servers: false,
     has_main_commits: false,
     has_checkpoints: false,
+    has_member_removal: false,
     has_leases: false,
     has_sweeps: false,
     has_bucket_copy: false,
@@ -30,6 +31,8 @@ const TRUNCATION: LogServerModel =
     LogServerModel { record_count: 2, has_checkpoints: true, has_main_commits: true, ..NO_FAULTS };
 const REPLACED_GROUP: LogServerModel =
     LogServerModel { member_counts: &[3, 2], has_checkpoints: true, has_sweeps: true, ..NO_FAULTS };
+const REMOVED_MEMBER: LogServerModel =
+    LogServerModel { has_member_removal: true, has_misrouting: false, ..SERVER_FAULTS };
 const LEASES: LogServerModel =
     LogServerModel { record_count: 0, max_fault_count: 1, has_leases: true, has_checkpoints: true, ..SERVER_FAULTS };
 const BUCKET_COPY: LogServerModel =
@@ -74,6 +77,13 @@ fn verifies_the_replacement_of_a_group() {
 }
 
 #[test]
+fn verifies_the_removal_of_a_member() {
+    assert_properties(REMOVED_MEMBER);
+    assert_properties(LogServerModel { has_member_removal: true, has_misrouting: false, ..TRUNCATION });
+    assert_properties(LogServerModel { has_member_removal: true, max_fault_count: 0, ..LEASES });
+}
+
+#[test]
 fn verifies_empty_flushes_leases_and_abandonment() {
     assert_properties(LEASES);
 }
@@ -96,6 +106,8 @@ define_rule_tests! {
     requires_count_only_within_heartbeat_lease: CountOnlyWithinHeartbeatLease, LEASES, EMPTY_FLUSH_IS_FENCED;
     requires_check_after_empty_flush: CheckAfterEmptyFlush, LEASES, EMPTY_FLUSH_IS_FENCED;
     requires_catch_up_before_rejoin: CatchUpBeforeRejoin, SERVER_FAULTS, DURABILITY;
+    requires_shrink_only_to_complete_members: ShrinkOnlyToCompleteMembers, REMOVED_MEMBER, DURABILITY;
+    requires_count_only_listed_members: CountOnlyListedMembers, REMOVED_MEMBER, DURABILITY;
     requires_drop_only_checkpointed_batches: DropOnlyCheckpointedBatches, TRUNCATION, DURABILITY;
     requires_fence_before_read: FenceBeforeRead, NO_FAULTS, DURABILITY;
     requires_trust_only_published_incarnations: TrustOnlyPublishedIncarnations, SERVER_FAULTS, DURABILITY;

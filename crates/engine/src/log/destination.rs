@@ -43,7 +43,7 @@ pub(super) trait FastTier: LogDestination {
     /// Returns whether new records go to it.
     fn is_writable(&self) -> bool;
 
-    /// If a takeover would need a group that has a failed member, returns the time after which that got no records.
+    /// If checkpoints should release a retired group now, returns the time after which that got no records.
     fn get_retirement_time(&self) -> Option<Instant>;
 
     /// Stops taking records permanently. Heartbeats drop its groups once checkpoints cover them.

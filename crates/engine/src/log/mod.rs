@@ -198,7 +198,7 @@ impl Log {
         self.published.borrow().server_groups.len()
     }
 
-    /// If a takeover would need a group of the fast tier that the host has stopped using, returns when it stopped.
+    /// If checkpoints should release a retired group of the fast tier now, returns when the host stopped using it.
     pub fn get_retirement_time(&self) -> Option<Instant> {
         self.fast_tier.as_ref()?.get_retirement_time()
     }

@@ -217,7 +217,7 @@ fn check_server_groups(old: &LogDescriptor, new: &LogDescriptor) -> Result<(), V
     for group in &new.server_groups {
         check_rule(!old.has_dropped_server_group(group.number), "a dropped server group never returns")?;
         let Some(old) = old.server_groups.iter().find(|old| old.number == group.number) else { continue };
-        check_rule(old.members == group.members, "the members of a server group are constant")?;
+        check_rule(group.members.iter().all(|member| old.members.contains(member)), "CatchUpBeforeRejoin")?;
         check_rule(old.floor <= group.floor, "floors never fall")?;
         check_rule(old.end <= group.end, "ends never fall")?;
     }

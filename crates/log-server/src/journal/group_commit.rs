@@ -56,7 +56,7 @@ impl<'a> GroupCommit<'a> {
             Request::Status => Ok(Response::Status(journal.get_status())),
             Request::Open { stream } => journal.open_stream(stream),
             Request::Check { stream, incarnation } => {
-                journal.state.lock().get_open_stream(stream, incarnation).map(|_| Response::Done)
+                journal.state.lock().use_stream(stream, incarnation).map(|_| Response::Done)
             }
             Request::Truncate { stream, incarnation, floor } => journal.truncate_stream(stream, incarnation, floor),
             Request::Fence { stream, first_batch_number } => journal.fence_stream(stream, first_batch_number),
@@ -82,7 +82,7 @@ impl<'a> GroupCommit<'a> {
         };
         {
             let mut state = self.journal.state.lock();
-            if is_batch_covered(state.get_open_stream(key.0, key.1)?, &header)? {
+            if is_batch_covered(state.use_stream(key.0, key.1)?, &header)? {
                 return Ok(None);
             }
             self.journal.check_memory(&state, key.0, StoredBatch::get_memory_size(&header))?;

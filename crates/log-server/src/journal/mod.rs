@@ -14,9 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use az::{SaturatingAs, StrictAs};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
 use wakedisk_log_protocol::{
     BatchRange, FencedStream, Incarnation, LogServerError, LogServerResult, OpenedStream, Response, ServerIdentity,
     ServerStatus, StreamId, StreamSummary, derive_copied_incarnation,
@@ -35,6 +37,8 @@ const MAX_STREAM_COUNT: usize = 4096;
 const MAX_SEGMENTS_PER_ALLOCATION: usize = 8;
 /// The memory of the batches of a server, and of a log, may be its limit on space divided by this.
 const SPACE_PER_MEMORY: u64 = 8;
+/// A host sends a batch or a check to its active group several times a second, and none to a retired one.
+const ACTIVE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct JournalOptions {
     pub zone: String,
@@ -79,6 +83,13 @@ impl State {
             stream if !stream.is_continuous => Err(LogServerError::Discontinuous),
             stream => Ok(stream),
         }
+    }
+
+    /// Like [`Self::get_open_stream`], for a batch or a check.
+    fn use_stream(&mut self, id: StreamId, incarnation: Incarnation) -> LogServerResult<&mut Stream> {
+        let stream = self.get_open_stream(id, incarnation)?;
+        stream.used_at = Some(Instant::now());
+        Ok(stream)
     }
 
     /// Returns the streams of the same log as `id`.
@@ -166,7 +177,9 @@ impl Journal {
             used_bytes: self.get_space(used_segment_count),
             max_log_bytes: self.options.max_log_bytes,
             stream_count: state.streams.len() as u64,
-            open_stream_count: count_streams(Stream::is_open) as u64,
+            open_stream_count: count_streams(|stream| {
+                stream.is_open() && stream.used_at.is_none_or(|time| time.elapsed() < ACTIVE_STREAM_TIMEOUT)
+            }) as u64,
             damaged_stream_count: count_streams(|stream| stream.is_damaged) as u64,
         }
     }

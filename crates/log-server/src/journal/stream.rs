@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use wakedisk_log_protocol::{BatchSummary, Incarnation, MAX_INDEX_SIZE, StreamId};
 
 use super::catalog::{CatalogSegment, CatalogStream};
@@ -77,6 +78,8 @@ pub struct Stream {
     pub is_continuous: bool,
     pub is_fenced: bool,
     pub is_damaged: bool,
+    /// When its latest batch or check arrived.
+    pub used_at: Option<Instant>,
     pub floor: u64,
     /// The state of each segment as of its last sync, by its index.
     pub segments: BTreeMap<u32, Segment>,

@@ -13,6 +13,10 @@ pub enum HostAction {
         group: usize,
         server: usize,
     },
+    RemoveMember {
+        group: usize,
+        server: usize,
+    },
     /// Publishes the floor and the end of `group`.
     RaiseFloor {
         group: usize,
@@ -56,6 +60,7 @@ impl LogServerModel {
             actions.extend([RaiseFloor { group }, DropGroup { group }].into_iter().filter(|_| self.has_checkpoints));
             for server in 0..member_count {
                 actions.extend([Check { group, server }, Truncate { group, server }, ReplaceMember { group, server }]);
+                actions.extend(self.has_member_removal.then_some(RemoveMember { group, server }));
                 let addresses = (0..member_count).filter(|address| self.has_misrouting || *address == server);
                 actions.extend(addresses.map(|address| Append { group, address, server }));
             }
@@ -67,6 +72,9 @@ impl LogServerModel {
     fn is_confirmed(&self, state: &State, group: usize, address: usize, server: usize) -> bool {
         let (stream, listed) = (state.streams[group][server], state.bucket.groups[group]);
         let is_published = match listed {
+            Some(listed) if listed.incarnations[server] == 0 => {
+                stream.is_continuous && !self.has_rule(Rule::CountOnlyListedMembers)
+            }
             Some(listed) => stream.is_continuous && stream.incarnation == listed.incarnations[server],
             None => {
                 stream.is_continuous
@@ -94,7 +102,7 @@ impl LogServerModel {
                 state.streams[..self.member_counts.len()].get_mut(group)?[..self.member_counts[group]].fill(stream);
                 state.host.opened_group_count += 1;
             }
-            PublishGroup | ReplaceMember { .. } | RaiseFloor { .. } | DropGroup { .. } => {
+            PublishGroup | ReplaceMember { .. } | RemoveMember { .. } | RaiseFloor { .. } | DropGroup { .. } => {
                 self.send_heartbeat(state, action)?
             }
             Append { .. } | Acknowledge { .. } | CommitToMainBucket => self.commit_record(state, action)?,
@@ -132,6 +140,14 @@ impl LogServerModel {
                 streams[group][server].is_continuous.then_some(())?;
                 bucket.groups[group].as_mut()?.incarnations[server] = streams[group][server].incarnation;
             }
+            HostAction::RemoveMember { group, server } => {
+                let listed = bucket.groups[group].as_mut().filter(|listed| listed.iter_members().count() > 2)?;
+                listed.incarnations[server] = 0;
+                let sent_records = host.confirmed_records[group].iter().fold(0, |union, records| union | records);
+                let is_complete = |member: usize| host.confirmed_records[group][member] == sent_records;
+                (listed.iter_members().all(is_complete) || !self.has_rule(Rule::ShrinkOnlyToCompleteMembers))
+                    .then_some(())?;
+            }
             HostAction::RaiseFloor { group } => {
                 let listed = bucket.groups[group].as_mut()?;
                 (listed.floor, listed.durable_records) = (floor, host.durable_records[group] & !get_mask_below(floor));
@@ -152,6 +168,7 @@ impl LogServerModel {
             HostAction::Append { group, address, server } if self.is_confirmed(state, group, address, server) => {
                 state.streams[group][server].records |= record;
                 state.host.confirmations[group] |= 1 << address;
+                state.host.confirmed_records[group][server] |= if self.has_member_removal { record } else { 0 };
                 return Some(());
             }
             HostAction::Acknowledge { group } if self.is_quorum(state, state.host.confirmations[group]) => {

@@ -40,6 +40,8 @@ pub struct LogServerModel {
     pub has_main_commits: bool,
     /// The host also raises floors, truncates streams and drops groups.
     pub has_checkpoints: bool,
+    /// The host also removes a member from a group of three.
+    pub has_member_removal: bool,
     /// Empty flushes, the commit lease, the heartbeat lease and abandonment. It needs a `recoverer_count` of 1.
     pub has_leases: bool,
     pub has_sweeps: bool,
@@ -63,7 +65,7 @@ impl LogServerModel {
 
     fn do_intact_members_count(&self, state: &State) -> bool {
         let is_counted = |group: usize, server: usize| {
-            state.bucket.groups[group].is_none_or(|listed| {
+            state.bucket.groups[group].filter(|listed| listed.incarnations[server] != 0).is_none_or(|listed| {
                 self.create_view(state, &listed, server, state.streams[group][server]).proof == Proof::Continuous
             })
         };
@@ -87,6 +89,14 @@ impl LogServerModel {
                 is_read
                     && state.host.is_stopped
                     && state.streams.as_flattened().iter().all(|stream| !stream.is_continuous)
+            }));
+        }
+        if self.has_member_removal && self.max_fault_count > 1 {
+            properties.push(Property::sometimes("one of three members suffices for a flush", |_, state: &State| {
+                let stream_count = state.streams[0].iter().filter(|stream| stream.incarnation != 0).count();
+                matches!(state.recoverers[0], Recoverer::Releasing(1..))
+                    && state.streams[0].iter().filter(|stream| stream.is_fenced).count() == 1
+                    && stream_count == 1
             }));
         }
         if self.recoverer_count > 1 {

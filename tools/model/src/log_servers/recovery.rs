@@ -89,9 +89,10 @@ impl LogServerModel {
     }
 
     /// Returns whether the members in `views` show that no two members have acknowledged a batch which they all lack.
-    fn covers_all_pairs(&self, group: usize, views: &GroupViews) -> bool {
+    fn covers_all_pairs(&self, listed: &Group, views: &GroupViews) -> bool {
         let get_proof = |server: usize| views[server].map_or(Proof::None, |view| view.proof);
-        let mut pairs = (0..self.member_counts[group]).flat_map(|right| (0..right).map(move |left| [left, right]));
+        let list_pairs = |right| listed.iter_members().filter(move |left| *left < right).map(move |left| [left, right]);
+        let mut pairs = listed.iter_members().flat_map(list_pairs);
         pairs.all(|pair| {
             let proofs = pair.map(get_proof);
             proofs.contains(&Proof::Continuous) || proofs.contains(&Proof::Restarted) && !proofs.contains(&Proof::None)
@@ -99,13 +100,13 @@ impl LogServerModel {
     }
 
     /// Returns the records to replay, or `None` if the takeover must wait or fail.
-    fn index_group(&self, group: usize, listed: &Group, views: &GroupViews) -> Option<Mask> {
-        self.covers_all_pairs(group, views).then_some(())?;
+    fn index_group(&self, listed: &Group, views: &GroupViews) -> Option<Mask> {
+        self.covers_all_pairs(listed, views).then_some(())?;
         let is_replayed = |record: &Mask| {
             let is_source = |view: &View| view.proof == Proof::Continuous || self.has_rule(Rule::UseEveryRecordRead);
             let views_without_record = views.map(|view| view.filter(|view| view.records & record == 0));
             views.iter().flatten().any(|view| view.records & record != 0 && is_source(view))
-                && (listed.durable_records & record != 0 || !self.covers_all_pairs(group, &views_without_record))
+                && (listed.durable_records & record != 0 || !self.covers_all_pairs(listed, &views_without_record))
         };
         let records: Mask = (0..self.record_count).map(|index| 1 << index).filter(is_replayed).sum();
         (listed.durable_records & !records == 0 || !self.has_rule(Rule::CheckServerGroupEnd)).then_some(records)
@@ -191,14 +192,15 @@ impl LogServerModel {
             _ => {
                 let mut records = state.bucket.main_records;
                 for (group, listed) in state.bucket.groups.iter().enumerate() {
-                    records |= listed.map_or(Some(0), |listed| self.index_group(group, &listed, &views[group]))?;
+                    records |= listed.map_or(Some(0), |listed| self.index_group(&listed, &views[group]))?;
                 }
                 (state.bucket.is_main_sealed, state.recoverers[recoverer]) = (true, Recoverer::Releasing(records));
                 return Some(());
             }
         };
+        let listed = state.bucket.groups[group].filter(|listed| listed.incarnations[server] != 0)?;
         views[group][server].is_none().then_some(())?;
-        views[group][server] = Some(self.create_view(state, &state.bucket.groups[group]?, server, stream));
+        views[group][server] = Some(self.create_view(state, &listed, server, stream));
         state.recoverers[recoverer] = Recoverer::Fencing(views);
         Some(())
     }

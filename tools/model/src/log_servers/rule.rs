@@ -11,8 +11,12 @@ pub enum Rule {
     CountOnlyWithinHeartbeatLease,
     /// An empty flush needs the quorum of a request that was sent after the flush arrived.
     CheckAfterEmptyFlush,
-    /// The members of a group are constant. A server that returns joins a new group, which has no earlier record.
+    /// A group gains no member. A server that returns joins a new group, which has no earlier record.
     CatchUpBeforeRejoin,
+    /// A group loses a member only once both others have confirmed every batch that was sent to it.
+    ShrinkOnlyToCompleteMembers,
+    /// The host stops counting the answers of a member before the heartbeat that removes it.
+    CountOnlyListedMembers,
     /// A group is dropped, and its floor is raised, only over records that a checkpoint covers.
     DropOnlyCheckpointedBatches,
     /// The request that reads a stream's index also fences the stream.

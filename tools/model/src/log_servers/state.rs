@@ -34,6 +34,12 @@ pub struct Group {
     pub durable_records: Mask,
 }
 
+impl Group {
+    pub fn iter_members(&self) -> impl Iterator<Item = usize> {
+        (0..SERVER_COUNT).filter(|server| self.incarnations[*server] != 0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum LogState {
     #[default]
@@ -95,6 +101,8 @@ pub struct Host {
     pub confirmations: [Mask; MAX_GROUP_COUNT],
     /// By group, the records that a quorum has confirmed.
     pub durable_records: [Mask; MAX_GROUP_COUNT],
+    /// By group and server, the records that the member has confirmed. Only a model that removes members tracks them.
+    pub confirmed_records: [[Mask; SERVER_COUNT]; MAX_GROUP_COUNT],
     pub check: Option<Check>,
     pub commit_lease: Lease,
     pub is_heartbeat_lease_expired: bool,

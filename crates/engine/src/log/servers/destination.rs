@@ -25,7 +25,7 @@ impl LogDestination for ServerLog {
 
     fn prepare_heartbeat(&self, descriptor: LogDescriptor, oldest_needed: Sequence) -> LogDescriptor {
         let mut state = self.state.lock();
-        let groups = state.prepare_heartbeat(oldest_needed);
+        let groups = state.prepare_heartbeat(oldest_needed, |member| self.is_server_lost(member));
         protocol::descriptor::publish_server_groups(descriptor, groups, state.abandoned_number)
     }
 
@@ -54,7 +54,7 @@ impl FastTier for ServerLog {
     }
 
     fn get_retirement_time(&self) -> Option<Instant> {
-        self.state.lock().get_retirement_time()
+        self.state.lock().get_retirement_time(|member| self.is_server_lost(member))
     }
 
     fn close(&self) {

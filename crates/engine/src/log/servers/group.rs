@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use az::StrictAs;
+use tokio::time::Instant;
 use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, ServerMember};
 
 use crate::log::queue::Sequence;
@@ -13,8 +14,8 @@ pub(super) const FIRST_BATCH_NUMBER: u64 = 1;
 const LAG_WEIGHT: u32 = 4;
 /// A member is slow once it has lagged at this many ticks in a row, and has failed once it has been silent for as many.
 const MAX_LAGGING_TICK_COUNT: u32 = 20;
-/// The limit for a member without which no quorum answers. The cause may be the host or its link, and the end of a group
-/// costs a checkpoint of every disk.
+/// The limit for a member without which no quorum answers. The cause may be the host or its link, and a group that is left
+/// with one member costs a checkpoint of every disk.
 const MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM: u32 = 60;
 /// The group is stalled once requests have waited at this many ticks in a row, and none has reached its quorum.
 const STALL_TICK_COUNT: u32 = 3;
@@ -36,10 +37,19 @@ struct UnansweredCounts {
 pub(super) struct GroupMember {
     pub server_index: usize,
     pub published: ServerMember,
+    /// That of the process which has opened the stream.
+    pub server_id: u64,
     /// It gets no further request. That is final, since it may lack batches.
     pub has_failed: bool,
     /// The next group has another server of its zone. It gets requests until then, since a group of two needs it.
     pub is_slow: bool,
+    /// Its server has said that it does not take the request, as opposed to being slow or unreachable.
+    pub has_refused: bool,
+    /// The descriptor no longer lists it. Its stream stays until the group is dropped, since a deletion names no
+    /// incarnation, and its address may reach another member.
+    is_removed: bool,
+    /// The batches that it has synced.
+    pub confirmed_batch_count: u64,
     unanswered: UnansweredCounts,
     has_answered_since_tick: bool,
     tick_number: u64,
@@ -48,12 +58,16 @@ pub(super) struct GroupMember {
 }
 
 impl GroupMember {
-    pub fn new(server_index: usize, published: ServerMember) -> Self {
+    pub fn new(server_index: usize, published: ServerMember, server_id: u64) -> Self {
         Self {
             server_index,
             published,
+            server_id,
             has_failed: false,
             is_slow: false,
+            has_refused: false,
+            is_removed: false,
+            confirmed_batch_count: 0,
             unanswered: UnansweredCounts::default(),
             has_answered_since_tick: false,
             tick_number: 0,
@@ -72,6 +86,11 @@ impl GroupMember {
         let UnansweredCounts { since_last_tick, before_last_tick } = &mut self.unanswered;
         *if tick_number == self.tick_number { since_last_tick } else { before_last_tick } -= 1;
         self.has_answered_since_tick = true;
+    }
+
+    /// A member that has merely been silent for some time still counts in a takeover.
+    fn is_lost(&self, is_server_lost: impl Fn(&Self) -> bool) -> bool {
+        self.is_removed || self.has_refused || is_server_lost(self)
     }
 
     fn start_tick(&mut self) {
@@ -97,6 +116,8 @@ struct SentBatch {
 pub(super) struct Group {
     pub number: u32,
     pub members: Vec<GroupMember>,
+    /// When it stopped getting records.
+    pub retired_at: Option<Instant>,
     floor: u64,
     /// Every batch from `floor` up to this one is durable.
     end: u64,
@@ -110,6 +131,7 @@ impl Group {
         Self {
             number,
             members,
+            retired_at: None,
             floor: FIRST_BATCH_NUMBER,
             end: FIRST_BATCH_NUMBER,
             batches: VecDeque::new(),
@@ -158,8 +180,32 @@ impl Group {
         self.batches.is_empty()
     }
 
+    fn has_all_batches(&self, member: &GroupMember) -> bool {
+        FIRST_BATCH_NUMBER + member.confirmed_batch_count == self.floor + self.batches.len() as u64
+    }
+
+    /// Returns whether a takeover survives the loss of any further server, if need be after [`Self::remove_lost_member`].
+    pub fn is_redundant(&self, is_lost: impl Fn(&GroupMember) -> bool) -> bool {
+        let may_remain =
+            |member: &&GroupMember| !member.is_lost(&is_lost) && (!member.has_failed || self.has_all_batches(member));
+        !self.members.iter().any(|member| member.is_lost(&is_lost))
+            || self.members.iter().filter(may_remain).count() >= SERVER_WRITE_QUORUM
+    }
+
+    /// Removes the lost member of a retired group, so that a takeover needs only one of the other two. Returns whether
+    /// it has. Rule `ShrinkOnlyToCompleteMembers`.
+    pub fn remove_lost_member(&mut self, is_lost: impl Fn(&GroupMember) -> bool) -> bool {
+        let Some(index) = self.members.iter().position(|member| member.is_lost(&is_lost)) else { return false };
+        let may_remain = |(other_index, member): &(usize, &GroupMember)| {
+            *other_index != index && !member.is_lost(&is_lost) && self.has_all_batches(member)
+        };
+        self.members.iter().enumerate().filter(may_remain).count() >= SERVER_WRITE_QUORUM
+            && !std::mem::replace(&mut self.members[index].is_removed, true)
+    }
+
     pub fn to_published(&self) -> ServerGroup {
-        let members = self.members.iter().map(|member| member.published.clone()).collect();
+        let members = self.members.iter().filter(|member| !member.is_removed);
+        let members = members.map(|member| member.published.clone()).collect();
         ServerGroup { number: self.number, members, floor: self.floor, end: self.end }
     }
 

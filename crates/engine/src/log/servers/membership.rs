@@ -21,8 +21,6 @@ const REBALANCING_INTERVAL: Duration = Duration::from_secs(60);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A working member has this many times `OPEN_TIMEOUT`, since its request waits behind the log's appends.
 const MEMBER_TIMEOUT_COUNT: u32 = 10;
-/// Bounds the streams that a takeover fences while retired groups wait for checkpoints.
-const MAX_GROUP_COUNT: usize = 8;
 
 impl ServerLog {
     pub(super) async fn maintain_groups(self: Arc<Self>, log: Arc<Log>) {
@@ -48,7 +46,7 @@ impl ServerLog {
     /// even by its other two members, because a takeover then needs only one of them.
     fn plan_group(&self, log: &Log, is_rebalancing: bool) -> Option<Vec<usize>> {
         let state = self.state.lock();
-        if !state.may_propose_group() || state.list_groups().len() >= MAX_GROUP_COUNT {
+        if !state.may_propose_group() {
             return None;
         }
         let active = state.get_active_group();
@@ -80,7 +78,7 @@ impl ServerLog {
             join_all(server_indices.iter().map(open_stream)).await.into_iter().zip(server_indices)
         {
             match result.and_then(|member| check_distinct(&members, member)) {
-                Ok(member) => members.push(GroupMember::new(*server_index, member)),
+                Ok(member) => members.push(member),
                 // A member that stayed would be part of every further attempt.
                 Err(cause) => match self.find_working_member(*server_index) {
                     Some((active_number, member_index)) => self.exclude_member(active_number, member_index, cause),
@@ -108,13 +106,23 @@ impl ServerLog {
     }
 
     /// Opens a stream, and tests it with an empty batch.
-    async fn open_stream(&self, log: &Log, group_number: u32, server_index: usize) -> LogServerResult<ServerMember> {
+    async fn open_stream(&self, log: &Log, group_number: u32, server_index: usize) -> LogServerResult<GroupMember> {
         let (server, stream) = (&self.pool.servers[server_index], log.get_stream_id(group_number));
         let opened = server.client.open_stream(stream).await?;
         let (number, incarnation) = (FIRST_BATCH_NUMBER - 1, opened.incarnation);
         let batch = Batch::new(number, encode_batch_index(BatchId { log_id: log.id, group_number, number }, &[]), []);
         server.client.run_request(Request::Append { stream, incarnation, batch }).await?;
-        Ok(ServerMember { url: server.url.clone(), zone: opened.identity.zone, incarnation: incarnation.into() })
+        let published =
+            ServerMember { url: server.url.clone(), zone: opened.identity.zone, incarnation: incarnation.into() };
+        Ok(GroupMember::new(server_index, published, opened.identity.server_id))
+    }
+
+    /// Returns whether the latest request for the status at the address of `member` has failed, or reached another process.
+    pub(super) fn is_server_lost(&self, member: &GroupMember) -> bool {
+        let status = self.pool.servers[member.server_index].get_status();
+        status.map_or(member.has_failed, |status| {
+            !status.is_ok_and(|status| status.identity.server_id == member.server_id)
+        })
     }
 
     /// Sends the floors of the `published` groups that have risen since `previous`. A request that fails is not
@@ -152,10 +160,10 @@ impl ServerLog {
 }
 
 /// Rule `CountDistinctServers`. A URL may reach another server now than it did for its status.
-fn check_distinct(members: &[GroupMember], new: ServerMember) -> Result<ServerMember, String> {
-    let mut others = members.iter().map(|member| &member.published);
+fn check_distinct(members: &[GroupMember], member: GroupMember) -> Result<GroupMember, String> {
+    let (mut others, new) = (members.iter().map(|member| &member.published), &member.published);
     match others.find(|other| other.zone == new.zone || other.incarnation == new.incarnation) {
         Some(other) => Err(format!("it reaches the same server or zone ({}) as {}", new.zone, other.url)),
-        None => Ok(new),
+        None => Ok(member),
     }
 }

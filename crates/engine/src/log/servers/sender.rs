@@ -13,7 +13,7 @@ use wakedisk_log_protocol::{self as log_protocol, LogServerError, LogServerResul
 
 use super::group::MemberFault;
 use super::pool::ServerPool;
-use super::state::{Outcome, RequestKind, ServerState, Target, Targets, UnusedStream};
+use super::state::{Answer, Outcome, RequestKind, ServerState, Target, Targets, UnusedStream};
 use crate::bucket::create_stream_id;
 use crate::log::Log;
 use crate::log::queue::{Destination, LogQueue, Route};
@@ -104,13 +104,14 @@ impl ServerLog {
 
     fn handle_answer(&self, target: Target, answer: LogServerResult<Response>) {
         let Some(log) = self.log.upgrade() else { return };
-        let failure = match answer {
-            Ok(Response::Done) => None,
-            Ok(_) => Some("its response does not match the request".to_owned()),
+        let (answer, failure) = match answer {
+            Ok(Response::Done) => (Answer::Success, None),
+            Ok(_) => (Answer::Refusal, Some("its response does not match the request".to_owned())),
             Err(LogServerError::Fenced) => return log.mark_sealed(),
-            Err(error) => Some(error.to_string()),
+            Err(error @ LogServerError::Unavailable(_)) => (Answer::Missing, Some(error.to_string())),
+            Err(error) => (Answer::Refusal, Some(error.to_string())),
         };
-        let outcome = self.state.lock().record_answer(target, failure.is_none());
+        let outcome = self.state.lock().record_answer(target, answer);
         if failure.is_none() && outcome.is_none() {
             return;
         }

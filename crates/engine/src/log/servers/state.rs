@@ -1,6 +1,7 @@
 //! A log's groups of servers and its requests to them, free of I/O.
 //!
-//! A group is proposed, published by a heartbeat, active, retired, and finally dropped by a heartbeat.
+//! A group is proposed, published by a heartbeat, active, retired, and finally dropped by a heartbeat. A retired group
+//! waits for the disks' regular checkpoints while two of its members work. See `journal/retired-server-groups.md`.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use wakedisk_format::{SERVER_WRITE_QUORUM, ServerGroup, StreamIncarnation};
 
-use super::group::{Group, MemberFault};
+use super::group::{Group, GroupMember, MemberFault};
 use crate::log::confirmations::RequestNumber;
 use crate::log::queue::{Batch, Sequence};
 use crate::util::token_bucket::TokenBucket;
@@ -27,6 +28,10 @@ const PIPELINED_BATCHES_PER_SECOND: f64 = 4000.0;
 /// arrive in a burst too, no record would be sent during the rest of each round trip.
 const PIPELINED_BATCHES_PER_ROUND_TRIP: f64 = 12.0;
 const MAX_PIPELINED_BURST: f64 = 4.0;
+/// Bounds the streams that a takeover fences while retired groups wait for checkpoints.
+const MAX_GROUP_COUNT: usize = 16;
+/// Checkpoints release the retired groups before this many newest ones early, which leaves room for further groups.
+const MAX_KEPT_GROUP_COUNT: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RequestKind {
@@ -39,6 +44,7 @@ pub(super) enum RequestKind {
 #[derive(Clone, Copy)]
 pub(super) struct Target {
     pub number: RequestNumber,
+    kind: RequestKind,
     /// The member's at the time of the request. `None` for a large batch, whose time says nothing about the member.
     tick_number: Option<u64>,
     pub group_number: u32,
@@ -69,6 +75,14 @@ impl PendingRequest {
     fn get_byte_count(&self) -> usize {
         self.batch.as_ref().map_or(0, |(_, batch)| batch.byte_count)
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Answer {
+    Success,
+    Refusal,
+    /// The connection has failed or timed out.
+    Missing,
 }
 
 pub(super) enum Outcome {
@@ -102,18 +116,12 @@ pub(super) struct ServerState {
     /// Those that the heartbeat in flight no longer lists.
     dropped_groups: Vec<Group>,
     requests: Vec<PendingRequest>,
-    /// When a group last stopped getting records.
-    retired_at: Option<Instant>,
     pipelining_budget: PipeliningBudget,
     /// No group is proposed any more.
     is_closed: bool,
 }
 
 impl ServerState {
-    pub fn list_groups(&self) -> &[Group] {
-        &self.groups
-    }
-
     pub fn get_active_group(&self) -> Option<&Group> {
         self.groups.iter().find(|group| Some(group.number) == self.active_number)
     }
@@ -170,7 +178,7 @@ impl ServerState {
         for (member_index, member) in group.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
             let tick_number = (kind != RequestKind::LargeBatch).then(|| member.record_request());
             let (server_index, incarnation) = (member.server_index, member.published.incarnation);
-            targets.push(Target { number, tick_number, group_number, member_index, server_index, incarnation });
+            targets.push(Target { number, kind, tick_number, group_number, member_index, server_index, incarnation });
         }
         self.requests.push(PendingRequest {
             number,
@@ -189,11 +197,13 @@ impl ServerState {
 
     /// Must be called once for each target. Returns the outcome of the request if this answer decides it. Rules
     /// `CountDistinctServers` and `CountOnlyPublishedIncarnations`: each target has another published incarnation.
-    pub fn record_answer(&mut self, target: Target, is_success: bool) -> Option<Outcome> {
+    pub fn record_answer(&mut self, target: Target, answer: Answer) -> Option<Outcome> {
+        let is_success = answer == Answer::Success;
         let group = self.groups.iter_mut().find(|group| group.number == target.group_number)?;
-        if let Some(tick_number) = target.tick_number {
-            group.members[target.member_index].record_answer(tick_number);
-        }
+        let member = &mut group.members[target.member_index];
+        target.tick_number.inspect(|tick_number| member.record_answer(*tick_number));
+        member.has_refused |= answer == Answer::Refusal;
+        member.confirmed_batch_count += u64::from(is_success && target.kind != RequestKind::Check);
         let index = self.requests.iter().position(|request| request.number == target.number)?;
         let request = &mut self.requests[index];
         request.unanswered_count -= 1;
@@ -216,13 +226,13 @@ impl ServerState {
     /// Stops using a member. Returns the index of its server, unless the failure is known or its group is retired.
     pub fn exclude_member(&mut self, group_number: u32, member_index: usize) -> Option<usize> {
         let is_active = self.active_number == Some(group_number);
-        let group = self.find_group(group_number).filter(|_| is_active)?;
+        let group = self.find_group(group_number)?;
         let member = &mut group.members[member_index];
         let server_index = (!std::mem::replace(&mut member.has_failed, true)).then_some(member.server_index);
-        if !group.has_quorum() {
+        if is_active && !group.has_quorum() {
             self.replace_active_group(None);
         }
-        server_index
+        server_index.filter(|_| is_active)
     }
 
     /// Leaves a member out of the next group if the index of its server satisfies `has_replacement`. Returns that index
@@ -260,8 +270,9 @@ impl ServerState {
     }
 
     fn replace_active_group(&mut self, number: Option<u32>) {
-        if std::mem::replace(&mut self.active_number, number).is_some() {
-            self.retired_at = Some(Instant::now());
+        let previous_number = std::mem::replace(&mut self.active_number, number);
+        if let Some(group) = previous_number.and_then(|number| self.find_group(number)) {
+            group.retired_at = Some(Instant::now());
         }
     }
 
@@ -269,13 +280,28 @@ impl ServerState {
         ![self.active_number, self.proposed_number].contains(&Some(group.number))
     }
 
-    /// If the descriptor still lists a retired group, returns the time after which that got no records.
-    pub fn get_retirement_time(&self) -> Option<Instant> {
-        self.retired_at.filter(|_| self.groups.iter().any(|group| self.is_retired(group)))
+    /// Returns a test for whether a member of a retired group may have lost its stream's continuity. For a process that
+    /// also has a member of the active group, that group's requests show it, and otherwise `is_server_lost`.
+    fn create_loss_test<F: Fn(&GroupMember) -> bool>(
+        &self,
+        is_server_lost: F,
+    ) -> impl Fn(&GroupMember) -> bool + use<F> {
+        let active_members = self.get_active_group().into_iter().flat_map(Group::iter_working_members);
+        let server_ids = SmallVec::<[_; 3]>::from_iter(active_members.map(|member| member.server_id));
+        move |member| !server_ids.contains(&member.server_id) && is_server_lost(member)
+    }
+
+    /// Returns the time up to which records need a checkpoint now: they are in a retired group that the loss of one more
+    /// server would make unrecoverable, or that is one of too many.
+    pub fn get_retirement_time(&self, is_server_lost: impl Fn(&GroupMember) -> bool) -> Option<Instant> {
+        let is_lost = self.create_loss_test(is_server_lost);
+        let needs_checkpoints =
+            |(index, group): &(usize, &Group)| *index >= MAX_KEPT_GROUP_COUNT || !group.is_redundant(&is_lost);
+        self.groups.iter().rev().enumerate().filter(needs_checkpoints).find_map(|(_, group)| group.retired_at)
     }
 
     pub fn may_propose_group(&self) -> bool {
-        !self.is_closed && self.proposed_number.is_none()
+        !self.is_closed && self.proposed_number.is_none() && self.groups.len() < MAX_GROUP_COUNT
     }
 
     /// Returns false if the log is closed.
@@ -291,16 +317,21 @@ impl ServerState {
         (self.is_closed, self.active_number, self.proposed_number) = (true, None, None);
     }
 
-    /// Returns the groups of the next heartbeat. Rules `DropOnlyCheckpointedBatches` and `CountOnlyListedGroups`.
-    pub fn prepare_heartbeat(&mut self, oldest_needed: Sequence) -> Vec<ServerGroup> {
+    /// Returns the groups of the next heartbeat. Rules `DropOnlyCheckpointedBatches`, `CountOnlyListedGroups` and
+    /// `CountOnlyListedMembers`.
+    pub fn prepare_heartbeat(
+        &mut self,
+        oldest_needed: Sequence,
+        is_server_lost: impl Fn(&GroupMember) -> bool,
+    ) -> Vec<ServerGroup> {
+        let is_lost = self.create_loss_test(is_server_lost);
         for mut group in std::mem::take(&mut self.groups) {
             group.raise_floor(oldest_needed);
-            if self.is_retired(&group) && group.is_empty() {
+            let is_dropped = self.is_retired(&group) && group.is_empty();
+            if is_dropped || self.is_retired(&group) && group.remove_lost_member(&is_lost) {
                 self.requests.retain(|request| request.group_number != group.number);
-                self.dropped_groups.push(group);
-            } else {
-                self.groups.push(group);
             }
+            if is_dropped { &mut self.dropped_groups } else { &mut self.groups }.push(group);
         }
         self.groups.iter().map(Group::to_published).collect()
     }

@@ -22,6 +22,7 @@ mod quotas;
 mod reattachment;
 mod recovery;
 mod resumption;
+mod retired_groups;
 pub mod script;
 mod server_commits;
 mod server_groups;

@@ -136,7 +136,7 @@ async fn dropped_group_gets_no_request_but_its_deletion() {
     let mut scenario = start_scenario().await;
     scenario.write_and_flush([0]).await;
     let first_number = scenario.get_descriptor().server_groups[0].number;
-    scenario.get_server(0).restart();
+    (0..2).for_each(|index| scenario.get_server(index).restart());
     while !scenario.get_descriptor().has_dropped_server_group(first_number) {
         sleep(Duration::from_millis(1)).await;
     }
@@ -210,7 +210,7 @@ async fn keeps_every_batch_and_group_that_no_checkpoint_covers() {
     scenario.write_and_flush([0]).await;
     let (first, packs) = (scenario.get_descriptor().server_groups[0].clone(), Gate::default());
     set_script(&scenario.holder, [hold_after(PACK_PUT, 0, &packs)]);
-    scenario.get_server(0).restart();
+    [0, 2].into_iter().for_each(|index| scenario.get_server(index).restart());
     sleep_seconds(4).await;
     let groups = scenario.get_descriptor().server_groups;
     assert_eq!((groups[0].number, &groups[0].members, groups[0].floor), (first.number, &first.members, first.floor));

@@ -14,7 +14,7 @@ use crate::fixture::{Cluster, Host, sleep_seconds};
 const MAX_SERVER_LATENCY: Duration = Duration::from_millis(5);
 
 /// Flushes every 20 ms for `seconds`, and returns the longest latency.
-async fn run_flushes(scenario: &mut Scenario, seconds: u64) -> Duration {
+pub async fn run_flushes(scenario: &mut Scenario, seconds: u64) -> Duration {
     let mut max_latency = Duration::ZERO;
     for block in 0..seconds * 50 {
         let started_at = Instant::now();
@@ -33,11 +33,18 @@ async fn assert_no_flush_delayed(scenario: &mut Scenario, seconds: u64) {
 }
 
 /// Returns the indices of the servers of each group in the descriptor.
-fn list_groups(scenario: &Scenario) -> Vec<Vec<usize>> {
+pub fn list_groups(scenario: &Scenario) -> Vec<Vec<usize>> {
     let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
     let get_index = |url: &String| urls.iter().position(|other| other == url).unwrap();
     let groups = scenario.get_descriptor().server_groups;
     groups.iter().map(|group| group.members.iter().map(|member| get_index(&member.url)).collect()).collect()
+}
+
+/// Like [`list_groups`], once a checkpoint has released the retired ones.
+async fn list_groups_after_checkpoint(scenario: &Scenario) -> Vec<Vec<usize>> {
+    assert!(scenario.start_checkpoint().await);
+    sleep_seconds(2).await;
+    list_groups(scenario)
 }
 
 #[tokio::test(start_paused = true)]
@@ -52,7 +59,7 @@ async fn replaces_a_failed_server_by_another_of_its_zone() {
         assert_no_flush_delayed(&mut scenario, 10).await;
         members[0] = (members[0] + 3) % 6;
         members.sort_unstable();
-        assert_eq!(list_groups(&scenario), [members]);
+        assert_eq!(list_groups_after_checkpoint(&scenario).await, [members]);
     }
 }
 
@@ -76,7 +83,7 @@ async fn uses_a_group_of_two_while_a_zone_is_down() {
     let mut scenario = start_scenario().await;
     scenario.holder.server_connections.0[1].set_partitioned(true);
     assert_no_flush_delayed(&mut scenario, 10).await;
-    assert_eq!(list_groups(&scenario), [[0, 2]]);
+    assert_eq!(list_groups(&scenario), [[0, 2]; 2]);
     let servers = scenario.holder.engine.list_log_servers();
     assert_eq!(
         Vec::from_iter(servers.iter().map(|server| (server.is_member, server.error.is_some()))),
@@ -84,7 +91,7 @@ async fn uses_a_group_of_two_while_a_zone_is_down() {
     );
     scenario.holder.server_connections.0[1].set_partitioned(false);
     assert_no_flush_delayed(&mut scenario, 15).await;
-    assert_eq!(list_groups(&scenario), [[0, 1, 2]]);
+    assert_eq!(list_groups_after_checkpoint(&scenario).await, [[0, 1, 2]]);
     assert_eq!([0, 1, 2].map(|index| list_streams(&scenario, index).len()), [1; 3]);
 }
 
@@ -260,7 +267,7 @@ async fn member_that_opens_streams_slowly_stays() {
         .set_interceptor(move |request| (request.get_kind() == "open").then(|| delay.clone()));
     scenario.get_server(1).kill();
     assert_no_flush_delayed(&mut scenario, 15).await;
-    assert_eq!(list_groups(&scenario), [[0, 2]]);
+    assert_eq!(list_groups(&scenario), [[0, 2]; 2]);
 }
 
 #[tokio::test(start_paused = true)]
