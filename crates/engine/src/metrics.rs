@@ -82,6 +82,7 @@ define_counters! {
     reattachment_count => "reattachments", "Disks re-attached after a seal";
     checkpoint_count => "checkpoints", "Checkpoints published";
     interim_checkpoint_count => "interim_checkpoints", "Those checkpoints that saved the swap of their head";
+    compressed_block_bytes => "memory_compressed_bytes", "Flushed blocks that were compressed in memory, by their uncompressed size";
     history_count => "history_pages", "Access histories stored";
     history_bytes => "history_page_bytes", "Uncompressed bytes of those histories";
     rewritten_chunk_count => "history_rewritten_chunks", "Chunks of access histories that were stored again, contiguously";

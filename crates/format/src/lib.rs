@@ -74,7 +74,7 @@ pub use peer_message::{decode_peer_message, encode_peer_message};
 pub use quota::{Account, QuotaAmount, QuotaGrant, QuotaLedger};
 pub use record::{Dictionary, Record, RecordDecoder, RecordWindow};
 pub use run::{Directory, RunLayout, RunRef, RunUsage, Spread, WINDOW_CHUNK_COUNT};
-pub use section::{Codec, FormatError, get_section_key_id};
+pub use section::{Codec, CompressedPayload, FormatError, get_section_key_id};
 pub use snapshot_pages::{
     PagedSnapshots, SnapshotDirectory, SnapshotObjectId, SnapshotPage, SnapshotPageEntry, hash_snapshot_id,
     hash_snapshot_name,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::section::{Envelope, decode_section_with_key, verify_section};
-use crate::{Codec, FormatError, PackId, SecretKey, SectionCipher, StoredPage, encode_page};
+use crate::{Codec, CompressedPayload, FormatError, PackId, SecretKey, SectionCipher, StoredPage, encode_page};
 
 /// The version of the sections of a pack. A frame is the same in both versions, and a page has a version of its own.
 const ENTRY_VERSION: u8 = 2;
@@ -69,6 +69,10 @@ impl PackBuilder {
     pub fn append_frame(&mut self, raw: &[u8]) -> Location {
         let codec = self.codec;
         self.append_entry(|envelope, output| envelope.append_section(output, codec, raw)).0
+    }
+
+    pub fn append_compressed_frame(&mut self, payload: &CompressedPayload) -> Location {
+        self.append_entry(|envelope, output| envelope.append_compressed_section(output, payload)).0
     }
 
     /// Verifies the frame at `source`, which starts at `bytes[0]` and is encrypted with `key`, and appends it without

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use az::StrictAs;
+use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
 
@@ -121,6 +122,36 @@ fn decompress_frame(frame: &[u8], dictionary: &[u8], raw_length: usize) -> Resul
     Ok(raw)
 }
 
+/// The payload of a section before it has an envelope. It is never stored, so it has no checksum.
+#[derive(Clone)]
+pub struct CompressedPayload {
+    codec: Codec,
+    raw_length: u32,
+    bytes: Bytes,
+}
+
+impl CompressedPayload {
+    /// `copy_payload` returns a copy of its argument, which is `raw` itself if `codec` does not shrink that.
+    pub fn compress(codec: Codec, raw: &[u8], copy_payload: impl FnOnce(&[u8]) -> Bytes) -> Self {
+        let compressed = compress_payload(codec, raw);
+        let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
+        Self { codec, raw_length: raw.len().strict_as(), bytes: copy_payload(payload) }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn decompress(&self) -> Cow<'_, [u8]> {
+        let raw = match self.codec {
+            Codec::None => return Cow::Borrowed(&self.bytes),
+            Codec::Lz4 => lz4_flex::block::decompress(&self.bytes, self.raw_length as usize).ok(),
+            Codec::Zstd => decompress_frame(&self.bytes, &[], self.raw_length as usize).ok(),
+        };
+        raw.expect("this process has compressed the payload").into()
+    }
+}
+
 /// Appends a plaintext section to `output`.
 pub(crate) fn append_section(output: &mut Vec<u8>, context: &[u8], version: u8, codec: Codec, raw: &[u8]) {
     Envelope { context, version, cipher: None }.append_section(output, codec, raw);
@@ -141,6 +172,10 @@ impl Envelope<'_> {
         let compressed = compress_payload(codec, raw);
         let (codec, payload) = compressed.as_deref().map_or((Codec::None, raw), |payload| (codec, payload));
         self.append_parts(output, codec as u8, raw.len(), &[], &[payload]);
+    }
+
+    pub fn append_compressed_section(self, output: &mut Vec<u8>, payload: &CompressedPayload) {
+        self.append_parts(output, payload.codec as u8, payload.raw_length as usize, &[], &[&payload.bytes]);
     }
 
     /// Appends a section whose payload is `frames`, which together decompress to `raw_length` bytes.

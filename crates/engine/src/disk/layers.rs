@@ -20,10 +20,11 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use wakedisk_format::{Fragment, PackPosition, RecordWindow, RunRef};
+use wakedisk_format::{CompressedPayload, Fragment, PackPosition, RecordWindow, RunRef};
 use wakedisk_journal::WriteJournal;
 
 use crate::packs::layer::{ChunkView, Layer};
+use crate::packs::memory_blocks::MemoryBlocks;
 use crate::util::memory::{ExtentCharge, MemoryAccount};
 
 /// The oldest changes of one generation, as runs that the head does not name.
@@ -93,6 +94,11 @@ pub(super) struct Layers {
 /// Returns the memory of the extents of `layer`, with the copy that writing them to a run makes.
 fn get_extent_bytes(layer: &Layer) -> u64 {
     2 * layer.get_metadata_bytes()
+}
+
+/// Returns the memory that storing `layer` frees.
+fn get_layer_bytes(layer: &Layer) -> u64 {
+    layer.get_memory_bytes() + layer.get_compressed_bytes() + get_extent_bytes(layer)
 }
 
 impl Layers {
@@ -180,6 +186,19 @@ impl Layers {
         &self.staged
     }
 
+    pub fn get_committed(&self) -> &Layer {
+        &self.committed
+    }
+
+    /// Replaces the blocks of each chunk with their payload, unless they have been overwritten or frozen.
+    pub fn replace_committed_blocks<'a>(
+        &mut self,
+        chunks: impl Iterator<Item = (&'a (u32, MemoryBlocks), CompressedPayload)>,
+    ) {
+        chunks.for_each(|((chunk, source), payload)| self.committed.replace_blocks(*chunk, source, payload));
+        self.update_totals();
+    }
+
     /// Redirects blocks of the next generation to copies with the same content.
     pub fn stage_fragments(&mut self, fragments: Vec<(u32, Fragment)>) {
         fragments.into_iter().for_each(|(chunk, fragment)| self.staged.write_fragment(chunk, fragment));
@@ -218,7 +237,7 @@ impl Layers {
 
     /// Returns the bytes in memory of `open`, `staged` and `committed`.
     pub fn get_releasable_bytes(&self) -> [u64; 3] {
-        [&self.open, &self.staged, &self.committed].map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))
+        [&self.open, &self.staged, &self.committed].map(get_layer_bytes)
     }
 
     /// Returns the bytes in memory that running uploads will release.
@@ -227,7 +246,12 @@ impl Layers {
             QueueEntry::Uploading(_, layer) => layer.get_memory_bytes(),
             _ => 0,
         });
-        queued.chain(self.frozen.as_ref().map(|layer| layer.get_memory_bytes() + get_extent_bytes(layer))).sum()
+        queued.chain(self.get_frozen_bytes()).sum()
+    }
+
+    /// Returns the bytes in memory that the running checkpoint or spill will release.
+    pub fn get_frozen_bytes(&self) -> Option<u64> {
+        self.frozen.as_deref().map(get_layer_bytes)
     }
 
     pub fn has_running_uploads(&self) -> bool {

@@ -5,6 +5,7 @@
 
 mod checkpointer;
 mod compaction;
+mod compression;
 mod flush;
 mod head_edit;
 mod history;

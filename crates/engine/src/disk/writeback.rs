@@ -8,14 +8,16 @@ use std::time::Duration;
 use az::SaturatingAs;
 use wakedisk_store::{Direction, Store};
 
+use super::compression::run_compression;
 use super::{Disk, OpenDisks};
 use crate::config::EngineConfig;
-use crate::log::{OwnLogs, ServerPool};
+use crate::log::{Log, OwnLogs, ServerPool};
 use crate::metrics::Counters;
 use crate::pacing::checkpoints::{
-    CheckpointSchedule, MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval, compute_urgency, exceeds_put_share,
-    select_excess_disks,
+    CheckpointSchedule, MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval, compute_max_log_span, compute_urgency,
+    exceeds_put_share, select_excess_disks,
 };
+use crate::pacing::postponement::{Postponement, WriteShortageDetector};
 use crate::util::memory::MemoryBudget;
 use crate::util::rate_meter::RateMeter;
 
@@ -25,11 +27,18 @@ const FULL_LINK_INTERVAL: Duration = Duration::from_secs(5);
 /// A takeover decompresses the log, so records that compress better than this count as larger than they are stored.
 /// A lower value takes more PUTs from commits. See `journal/fast-takeover.md`.
 const MAX_COUNTED_COMPRESSION: f64 = 3.0;
-/// The record windows of all disks together hold at most `memory_limit` divided by this.
+/// The record windows of all disks together hold at most the limit of written data divided by this.
 const RECORD_WINDOW_DIVISOR: u64 = 8;
 /// The checkpoints that release a retired group take up to this many ticks. All at once would delay every flush.
 const MAX_RETIREMENT_TICK_COUNT: usize = 50;
 const MIN_RETIREMENT_BATCH_SIZE: usize = 8;
+
+/// Checkpoints are not postponed once a member of the log's group has used more of its capacity.
+const MAX_SERVER_USED_FRACTION: f64 = 0.8;
+/// While the store is short of writes, no further upload starts for memory once this many checkpoints are running, and hold the limit of
+/// written data divided by `FROZEN_BYTES_DIVISOR`. A checkpoint that queues frees only what it began with.
+const MIN_RUNNING_CHECKPOINT_COUNT: usize = 16;
+const FROZEN_BYTES_DIVISOR: u64 = 8;
 
 /// The components that [`run_writeback`] uses.
 pub(crate) struct WritebackServices {
@@ -42,25 +51,46 @@ pub(crate) struct WritebackServices {
 }
 
 pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: Arc<OpenDisks>) {
+    tokio::join!(run_uploads(&services, &open_disks), run_compression(&services.memory, &open_disks));
+}
+
+async fn run_uploads(services: &WritebackServices, open_disks: &OpenDisks) {
     let mut pacer = CheckpointPacer {
         record_bytes: RateMeter::new(Duration::from_secs(3), 0),
         block_bytes: RateMeter::new(Duration::from_secs(3), 0),
         schedule: CheckpointSchedule::default(),
+        postponement: Postponement::default(),
     };
+    let mut detector = WriteShortageDetector::new();
     loop {
         tokio::time::sleep(TICK).await;
         let disks = open_disks.get_all();
-        pacer.request_due_checkpoints(&services, &disks);
-        expire_record_windows(&services, &disks);
+        services.memory.advance_displacement();
+        let is_write_limited = detector.detect_shortage(&services.store);
+        pacer.request_due_checkpoints(services, &disks, is_write_limited);
+        expire_record_windows(services, &disks);
         disks.iter().for_each(|disk| disk.start_overdue_upload(TICK));
         disks.iter().for_each(|disk| disk.trim_journal());
-        relieve_memory_pressure(&services, &disks);
+        relieve_memory_pressure(services, &disks, is_write_limited);
     }
+}
+
+/// Returns whether the checkpoints that are merely due should leave the store's writes to others.
+fn should_postpone_checkpoints(services: &WritebackServices, log: &Log, is_write_limited: bool) -> bool {
+    let has_servers = !services.config.log_servers.is_empty();
+    let member_indices = if has_servers { log.list_working_members() } else { Vec::new() };
+    let has_room = |index: &usize| {
+        let status = services.server_pool.servers[*index].get_status().and_then(Result::ok);
+        status.is_none_or(|status| status.used_bytes as f64 <= status.capacity_bytes as f64 * MAX_SERVER_USED_FRACTION)
+    };
+    // The bucket's log has its own response to throttling, since a longer one also defers the deletion of its slots.
+    (services.store.is_recovery_waiting() || is_write_limited && !member_indices.is_empty())
+        && member_indices.iter().all(has_room)
 }
 
 /// Bounds the memory of the windows, and how far apart in the log the records lie that a takeover decodes together.
 fn expire_record_windows(services: &WritebackServices, disks: &[Arc<Disk>]) {
-    let max_bytes = services.config.memory_limit / RECORD_WINDOW_DIVISOR;
+    let max_bytes = services.memory.get_target_limit() / RECORD_WINDOW_DIVISOR;
     let min_start = services.counters.record_block_bytes.load(Relaxed).saturating_sub(max_bytes);
     disks.iter().for_each(|disk| disk.expire_record_window(min_start));
 }
@@ -70,6 +100,7 @@ struct CheckpointPacer {
     record_bytes: RateMeter,
     block_bytes: RateMeter,
     schedule: CheckpointSchedule,
+    postponement: Postponement,
 }
 
 struct CheckpointLimits {
@@ -79,41 +110,54 @@ struct CheckpointLimits {
 }
 
 impl CheckpointPacer {
-    fn choose_limits(&mut self, services: &WritebackServices, disk_count: usize) -> CheckpointLimits {
-        let config = &services.config;
+    /// Returns `None` if the checkpoints of this tick are postponed.
+    fn choose_limits(
+        &mut self,
+        services: &WritebackServices,
+        disk_count: usize,
+        is_write_limited: bool,
+    ) -> Option<CheckpointLimits> {
+        let (config, log) = (&services.config, services.logs.get_newest());
         // The log must fit on its servers, so its bytes count for more if they have less room than its target needs.
         let size_factor = config.log_size_target as f64 / services.server_pool.get_limited_size_target() as f64;
         let stored_rate = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed)) * size_factor;
         let decompressed_rate = self.block_bytes.update_rate(services.counters.record_block_bytes.load(Relaxed));
         let bytes_per_second = stored_rate.max(decompressed_rate / MAX_COUNTED_COMPRESSION);
         let throttle_factor = services.store.get_throttle_factor(Direction::Write);
-        let interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
-        let interval = match services.logs.get_newest() {
-            Some(log) if log.get_retained_bytes() > 3 * config.log_size_target => {
-                interval.min(if log.is_link_full() { FULL_LINK_INTERVAL } else { MIN_CHECKPOINT_INTERVAL })
-            }
-            // A server reads any ranges, so quiet disks may stay in its log for as long as that has room. A takeover then
-            // decodes as much as with equal intervals. See `journal/checkpoint-bill.md`.
-            Some(log) if log.count_server_groups() > 0 && exceeds_put_share(config, disk_count, interval) => {
-                let long_interval = choose_checkpoint_interval(config, disk_count, stored_rate, throttle_factor);
-                if long_interval > interval {
-                    let max_logged_bytes = (decompressed_rate * interval.as_secs_f64() / 2.0).saturating_as();
-                    return CheckpointLimits { interval: long_interval, max_logged_bytes };
-                }
-                interval
-            }
-            _ => interval,
+        let equal_interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
+        if let Some(log) = log.as_ref().filter(|log| log.get_retained_bytes() > 3 * config.log_size_target) {
+            self.postponement = Postponement::default();
+            let max_interval = if log.is_link_full() { FULL_LINK_INTERVAL } else { MIN_CHECKPOINT_INTERVAL };
+            return Some(CheckpointLimits { interval: equal_interval.min(max_interval), max_logged_bytes: u64::MAX });
+        }
+        // A server reads any ranges, so quiet disks may stay in its log for as long as that has room. A takeover then
+        // decodes as much as with equal intervals. See `journal/checkpoint-bill.md`.
+        let has_servers = log.as_ref().is_some_and(|log| log.count_server_groups() > 0);
+        let interval = match has_servers && exceeds_put_share(config, disk_count, equal_interval) {
+            true => choose_checkpoint_interval(config, disk_count, stored_rate, throttle_factor).max(equal_interval),
+            false => equal_interval,
         };
-        CheckpointLimits { interval, max_logged_bytes: u64::MAX }
+        let should_yield = log.is_some_and(|log| should_postpone_checkpoints(services, &log, is_write_limited));
+        let max_postponement = compute_max_log_span(config, stored_rate).saturating_sub(interval);
+        if self.postponement.advance_time(TICK, should_yield, max_postponement) {
+            return None;
+        }
+        let postponement = self.postponement.get_duration();
+        let max_logged_bytes = match interval > equal_interval {
+            true => (decompressed_rate * (equal_interval / 2 + postponement).as_secs_f64()).saturating_as(),
+            false => u64::MAX,
+        };
+        Some(CheckpointLimits { interval: interval.saturating_add(postponement), max_logged_bytes })
     }
 
-    fn request_due_checkpoints(&mut self, services: &WritebackServices, disks: &[Arc<Disk>]) {
+    fn request_due_checkpoints(&mut self, services: &WritebackServices, disks: &[Arc<Disk>], is_write_limited: bool) {
         let mut waiting: Vec<_> =
             disks.iter().filter_map(|disk| Some((disk.get_uncheckpointed_since()?, disk))).collect();
         waiting.sort_by_key(|((since, _), _)| *since);
-        let CheckpointLimits { interval, max_logged_bytes } = self.choose_limits(services, waiting.len());
+        let limits = self.choose_limits(services, waiting.len(), is_write_limited);
+        let max_logged_bytes = limits.as_ref().map_or(u64::MAX, |limits| limits.max_logged_bytes);
         let ages: Vec<_> = waiting.iter().map(|((since, _), _)| since.elapsed()).collect();
-        let due_count = self.schedule.take_due_count(&ages, interval, TICK);
+        let due_count = limits.map_or(0, |limits| self.schedule.take_due_count(&ages, limits.interval, TICK));
         // Records up to this time are in a group that the fast tier has retired.
         let retired_at = services.logs.get_newest().and_then(|log| log.get_retirement_time());
         let retired_count = waiting.partition_point(|((since, _), _)| Some(*since) <= retired_at);
@@ -126,8 +170,8 @@ impl CheckpointPacer {
 }
 
 /// Starts uploads until those that are running will bring memory use under its target. The largest go first, or with log
-/// servers the most urgent.
-fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>]) {
+/// servers or a store that is short of writes the most urgent.
+fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>], is_write_limited: bool) {
     let mut excess_bytes = services.memory.get_excess_bytes();
     let mut candidates = Vec::new();
     for disk in disks.iter().filter(|disk| excess_bytes > 0 || disk.is_near_memory_limit()).collect::<Vec<_>>() {
@@ -137,15 +181,25 @@ fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>]) {
             candidates.push((releasable_bytes, disk));
         }
     }
+    let is_limited = is_write_limited && !candidates.is_empty();
     candidates.sort_by_cached_key(|(releasable_bytes, disk)| {
-        let since = disk.get_uncheckpointed_since().filter(|_| !services.config.log_servers.is_empty());
+        let since = disk.get_uncheckpointed_since().filter(|_| is_limited || !services.config.log_servers.is_empty());
         let age = since.map_or(services.config.checkpoint_interval, |(since, _)| since.elapsed());
         Reverse((compute_urgency(*releasable_bytes, age), *releasable_bytes))
     });
+    let frozen_sizes =
+        disks.iter().filter(|_| is_limited).filter_map(|disk| disk.state.lock().layers.get_frozen_bytes());
+    let (mut running_count, mut frozen_bytes) = frozen_sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
+    let max_frozen_bytes =
+        if is_limited { services.memory.get_target_limit() / FROZEN_BYTES_DIVISOR } else { u64::MAX };
     for (releasable_bytes, disk) in candidates {
+        if running_count >= MIN_RUNNING_CHECKPOINT_COUNT && frozen_bytes >= max_frozen_bytes {
+            break;
+        }
         if excess_bytes > 0 || disk.is_near_memory_limit() {
             disk.release_memory();
             excess_bytes = excess_bytes.saturating_sub(releasable_bytes);
+            (running_count, frozen_bytes) = (running_count + 1, frozen_bytes + releasable_bytes);
         }
     }
 }

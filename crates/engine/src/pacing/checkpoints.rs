@@ -103,6 +103,13 @@ pub(crate) fn choose_checkpoint_interval(
     Duration::saturating_from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
 }
 
+/// Returns the longest time for which the log has room to keep records, if it stores `bytes_per_second`.
+pub(crate) fn compute_max_log_span(config: &EngineConfig, bytes_per_second: f64) -> Duration {
+    let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
+    let max_interval = get_max_interval(config, seconds_to_fill, INTERIM_RELEASE_DELAY);
+    Duration::saturating_from_secs_f64(max_interval.min(seconds_to_fill * MAX_LOG_FACTOR))
+}
+
 /// Returns whether a checkpoint of each of `disk_count` disks in every `interval` takes more than their share of PUTs.
 pub(crate) fn exceeds_put_share(config: &EngineConfig, disk_count: usize, interval: Duration) -> bool {
     disk_count as f64 > get_put_rate(config, 1.0) * interval.as_secs_f64()

@@ -7,6 +7,7 @@ pub mod compaction;
 pub mod deletion;
 pub mod gc_rate;
 pub mod hedging;
+pub(crate) mod postponement;
 pub(crate) mod wakes;
 pub(crate) mod window;
 pub(crate) mod zonal;

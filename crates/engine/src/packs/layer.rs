@@ -6,17 +6,17 @@ use std::ops::Range;
 use az::StrictAs;
 use bytes::Bytes;
 use smallvec::SmallVec;
-use wakedisk_format::{BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, Fragment, Masks, PackPosition};
+use wakedisk_format::{
+    BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, CompressedPayload, Fragment, Masks, PackPosition,
+};
 
+use super::memory_blocks::{CompressedFrame, MemoryBlocks};
+pub(crate) use super::memory_blocks::{get_block_bit, get_chunk_index};
 use crate::util::range_set::RangeSet;
 
 /// The memory of one entry of a `BTreeMap`, whose nodes are half full after insertions in ascending order.
 const FRAGMENT_MEMORY_SIZE: usize = 160;
 const ZEROED_RANGE_MEMORY_SIZE: usize = 40;
-
-pub(crate) fn get_chunk_index(block: u64) -> u32 {
-    (block / BLOCKS_PER_CHUNK).strict_as::<u32>()
-}
 
 pub(crate) fn get_chunk_blocks(chunk: u32) -> Range<u64> {
     u64::from(chunk) * BLOCKS_PER_CHUNK..(u64::from(chunk) + 1) * BLOCKS_PER_CHUNK
@@ -25,10 +25,6 @@ pub(crate) fn get_chunk_blocks(chunk: u32) -> Range<u64> {
 /// Returns the chunks that `blocks` touches.
 pub(crate) fn get_chunk_range(blocks: &Range<u64>) -> Range<u32> {
     get_chunk_index(blocks.start)..blocks.end.div_ceil(BLOCKS_PER_CHUNK).strict_as::<u32>()
-}
-
-pub(crate) fn get_block_bit(block: u64) -> BlockMask {
-    1 << (block % BLOCKS_PER_CHUNK)
 }
 
 /// Returns the mask of those of `blocks` that lie in `chunk`.
@@ -43,15 +39,14 @@ pub(crate) fn get_block_mask(chunk: u32, blocks: &Range<u64>) -> BlockMask {
 pub(crate) struct ChunkView {
     pub chunk: u32,
     pub unresolved: BlockMask,
-    /// Block indices with their data.
-    pub memory: SmallVec<[(u64, Bytes); 1]>,
+    pub memory: MemoryBlocks,
     /// Each live mask is narrowed to the blocks that this view takes from the fragment.
     pub fragments: SmallVec<[Fragment; 1]>,
 }
 
 impl ChunkView {
     pub fn new(chunk: u32, blocks: BlockMask) -> Self {
-        Self { chunk, unresolved: blocks, memory: SmallVec::new(), fragments: SmallVec::new() }
+        Self { chunk, unresolved: blocks, memory: MemoryBlocks::default(), fragments: SmallVec::new() }
     }
 
     pub fn add_fragment(&mut self, fragment: Fragment) {
@@ -64,8 +59,7 @@ impl ChunkView {
 
     /// Returns the blocks that have data.
     pub fn get_allocated_mask(&self) -> BlockMask {
-        let in_memory = self.memory.iter().map(|(block, _)| get_block_bit(*block));
-        in_memory.chain(self.fragments.iter().map(|fragment| fragment.masks.live)).fold(0, |mask, bits| mask | bits)
+        self.fragments.iter().fold(self.memory.get_mask(), |mask, fragment| mask | fragment.masks.live)
     }
 }
 
@@ -87,10 +81,14 @@ impl ChunkAllocation {
     }
 }
 
-/// `blocks` and `fragments` never overlap, and both take precedence over `zeroed`.
+/// `blocks`, `frames` and `fragments` never overlap, and all take precedence over `zeroed`.
 #[derive(Clone, Default)]
 pub(crate) struct Layer {
     blocks: BTreeMap<u64, Bytes>,
+    /// Blocks that are compressed in memory. Only committed generations have any, so no record or journal omits them.
+    frames: BTreeMap<u32, SmallVec<[CompressedFrame; 1]>>,
+    frame_count: usize,
+    frame_bytes: u64,
     fragments: BTreeMap<u32, SmallVec<[Fragment; 1]>>,
     fragment_count: usize,
     zeroed: RangeSet,
@@ -101,11 +99,16 @@ pub(crate) struct Layer {
 
 impl Layer {
     pub fn is_empty(&self) -> bool {
-        self.blocks.is_empty() && self.get_metadata_count() == 0
+        self.blocks.is_empty() && self.frames.is_empty() && self.get_metadata_count() == 0
     }
 
+    /// Returns the size of the uncompressed blocks.
     pub fn get_memory_bytes(&self) -> u64 {
         (self.blocks.len() * BLOCK_SIZE) as u64
+    }
+
+    pub fn get_compressed_bytes(&self) -> u64 {
+        self.frame_bytes
     }
 
     /// Returns the number of fragments and zeroed ranges.
@@ -113,9 +116,10 @@ impl Layer {
         self.fragment_count + self.zeroed.get_range_count()
     }
 
-    /// Returns the memory of the fragments and zeroed ranges.
+    /// Returns the memory of the fragments, the zeroed ranges and the entries of compressed frames.
     pub fn get_metadata_bytes(&self) -> u64 {
-        (self.fragment_count * FRAGMENT_MEMORY_SIZE + self.zeroed.get_range_count() * ZEROED_RANGE_MEMORY_SIZE) as u64
+        ((self.fragment_count + self.frame_count) * FRAGMENT_MEMORY_SIZE
+            + self.zeroed.get_range_count() * ZEROED_RANGE_MEMORY_SIZE) as u64
     }
 
     pub fn lowest_pack(&self) -> Option<PackPosition> {
@@ -126,12 +130,20 @@ impl Layer {
         &self.zeroed
     }
 
+    /// Omits the compressed blocks.
     pub fn iter_blocks(&self) -> impl Iterator<Item = (u64, Bytes)> {
         self.blocks.iter().map(|(block, data)| (*block, data.clone()))
     }
 
     pub fn iter_block_data(&self) -> impl Iterator<Item = (u64, &[u8])> {
         self.blocks.iter().map(|(block, data)| (*block, &data[..]))
+    }
+
+    /// Returns all blocks in memory, by chunk in ascending order.
+    pub fn list_memory_chunks(&self) -> Vec<(u32, MemoryBlocks)> {
+        let mut chunks = BTreeMap::from_iter(MemoryBlocks::group_by_chunk(self.iter_blocks()));
+        self.frames.iter().for_each(|(chunk, frames)| chunks.entry(*chunk).or_default().frames = frames.to_vec());
+        chunks.into_iter().collect()
     }
 
     pub fn iter_fragments(&self, chunks: Range<u32>) -> impl Iterator<Item = (u32, Fragment)> {
@@ -151,19 +163,59 @@ impl Layer {
         }
     }
 
+    fn remove_from_frames(&mut self, chunk: u32, blocks: BlockMask) {
+        let Some(frames) = self.frames.get_mut(&chunk) else { return };
+        frames.retain(|frame| {
+            frame.masks.live &= !blocks;
+            if frame.masks.live == 0 {
+                self.frame_count -= 1;
+                self.frame_bytes -= frame.payload.get_size();
+            }
+            frame.masks.live != 0
+        });
+        if frames.is_empty() {
+            self.frames.remove(&chunk);
+        }
+    }
+
+    fn remove_blocks(&mut self, chunk: u32, blocks: BlockMask) {
+        self.blocks.extract_if(get_chunk_blocks(chunk), |block, _| blocks & get_block_bit(*block) != 0).for_each(drop);
+        self.remove_from_frames(chunk, blocks);
+        self.remove_from_fragments(chunk, blocks);
+    }
+
+    fn write_frame(&mut self, chunk: u32, frame: CompressedFrame) {
+        self.remove_blocks(chunk, frame.masks.live);
+        self.frame_count += 1;
+        self.frame_bytes += frame.payload.get_size();
+        self.frames.entry(chunk).or_default().push(frame);
+    }
+
+    /// Replaces those of `source` that the layer still has with `payload`, which has all of them.
+    pub fn replace_blocks(&mut self, chunk: u32, source: &MemoryBlocks, payload: CompressedPayload) {
+        // `source` keeps its buffers allocated, so no later write can have the same address.
+        let is_current =
+            |(block, data): &&(u64, Bytes)| self.blocks.get(block).is_some_and(|other| other.as_ptr() == data.as_ptr());
+        let live =
+            source.uncompressed.iter().filter(is_current).fold(0, |mask, (block, _)| mask | get_block_bit(*block));
+        if live != 0 {
+            self.write_frame(chunk, CompressedFrame { payload, masks: Masks { stored: source.get_mask(), live } });
+        }
+    }
+
     fn include_pack(&mut self, pack: Option<PackPosition>) {
         self.lowest_pack = self.lowest_pack.into_iter().chain(pack).min();
     }
 
     pub fn write_block(&mut self, block: u64, data: Bytes) {
+        self.remove_from_frames(get_chunk_index(block), get_block_bit(block));
         self.remove_from_fragments(get_chunk_index(block), get_block_bit(block));
         self.blocks.insert(block, data);
     }
 
     pub fn write_fragment(&mut self, chunk: u32, fragment: Fragment) {
         let live = fragment.masks.live;
-        self.blocks.extract_if(get_chunk_blocks(chunk), |block, _| live & get_block_bit(*block) != 0).for_each(drop);
-        self.remove_from_fragments(chunk, live);
+        self.remove_blocks(chunk, live);
         let fragments = self.fragments.entry(chunk).or_default();
         if let Some(same_frame) = fragments.iter_mut().find(|other| other.location == fragment.location) {
             same_frame.masks.live |= live;
@@ -179,8 +231,10 @@ impl Layer {
             return;
         }
         self.blocks.extract_if(blocks.clone(), |_, _| true).for_each(drop);
-        let chunks: Vec<u32> = self.fragments.range(get_chunk_range(&blocks)).map(|(chunk, _)| *chunk).collect();
+        let mut chunks: Vec<u32> = self.fragments.range(get_chunk_range(&blocks)).map(|(chunk, _)| *chunk).collect();
+        chunks.extend(self.frames.range(get_chunk_range(&blocks)).map(|(chunk, _)| *chunk));
         for chunk in chunks {
+            self.remove_from_frames(chunk, get_block_mask(chunk, &blocks));
             self.remove_from_fragments(chunk, get_block_mask(chunk, &blocks));
         }
         self.zeroed.insert(blocks);
@@ -201,6 +255,9 @@ impl Layer {
         self.include_pack(newer.lowest_pack);
         newer.zeroed.iter().for_each(|blocks| self.write_zeroes(blocks));
         newer.iter_fragments(0..u32::MAX).for_each(|(chunk, fragment)| self.write_fragment(chunk, fragment));
+        for (chunk, frames) in newer.frames {
+            frames.into_iter().for_each(|frame| self.write_frame(chunk, frame));
+        }
         newer.blocks.into_iter().for_each(|(block, data)| self.write_block(block, data));
     }
 
@@ -223,8 +280,13 @@ impl Layer {
 
     /// Returns this layer with its blocks in memory replaced by `fragments`, which hold the same data.
     pub fn with_stored_blocks(&self, fragments: impl IntoIterator<Item = (u32, Fragment)>) -> Layer {
-        let mut stored =
-            Layer { blocks: BTreeMap::new(), fragments: self.fragments.clone(), zeroed: self.zeroed.clone(), ..*self };
+        let mut stored = Layer {
+            fragments: self.fragments.clone(),
+            fragment_count: self.fragment_count,
+            zeroed: self.zeroed.clone(),
+            lowest_pack: self.lowest_pack,
+            ..Layer::default()
+        };
         fragments.into_iter().for_each(|(chunk, fragment)| stored.write_fragment(chunk, fragment));
         stored
     }
@@ -240,7 +302,14 @@ impl Layer {
         for (block, data) in self.blocks.range(blocks.clone()) {
             if view.unresolved & get_block_bit(*block) != 0 {
                 view.unresolved &= !get_block_bit(*block);
-                view.memory.push((*block, data.clone()));
+                view.memory.uncompressed.push((*block, data.clone()));
+            }
+        }
+        for CompressedFrame { payload, masks } in self.frames.get(&view.chunk).into_iter().flatten() {
+            let live = masks.live & view.unresolved;
+            if live != 0 {
+                view.unresolved &= !live;
+                view.memory.frames.push(CompressedFrame { payload: payload.clone(), masks: Masks { live, ..*masks } });
             }
         }
         self.fragments.get(&view.chunk).into_iter().flatten().for_each(|fragment| view.add_fragment(*fragment));

@@ -7,6 +7,7 @@ pub mod index;
 pub mod inventory;
 pub mod layer;
 pub mod manifest;
+pub mod memory_blocks;
 pub mod page_cache;
 mod pending_uploads;
 pub mod reader;

@@ -47,9 +47,9 @@ fn copy_available_blocks(
         let start = output_start + (block - first_block).strict_as::<usize>() * BLOCK_SIZE;
         start..start + block_count as usize * BLOCK_SIZE
     };
-    for (block, data) in &view.memory {
-        output[get_output_range(*block, 1)].copy_from_slice(data);
-    }
+    view.memory.visit_blocks(|block_offset, data| {
+        output[get_output_range(get_chunk_blocks(view.chunk).start + block_offset, 1)].copy_from_slice(data);
+    });
     let mut remaining_runs = SmallVec::new();
     for fragment in &view.fragments {
         let mut blocks = u32::from(fragment.masks.live);

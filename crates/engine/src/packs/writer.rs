@@ -9,7 +9,8 @@ use wakedisk_store::{Class, Requester};
 
 use super::PackStore;
 use super::fetcher::{Frames, describe_encoded_frame, get_frame_key, get_padded_length};
-use super::layer::{Layer, get_block_bit, get_chunk_index};
+use super::layer::Layer;
+use super::memory_blocks::MemoryBlocks;
 use crate::tenants::DiskKeys;
 
 pub(crate) const MAX_CONCURRENT_PACKS: usize = 8;
@@ -23,14 +24,14 @@ pub(crate) struct PackWriter<'a> {
 }
 
 impl PackWriter<'_> {
-    /// Encodes `blocks`, which are in ascending order, as one frame per chunk.
+    /// Encodes `chunks`, which are in ascending order, as one frame each.
     pub async fn encode_blocks(
         self,
         keys: &DiskKeys,
         id: PackId,
-        blocks: Vec<(u64, Bytes)>,
+        chunks: Vec<(u32, MemoryBlocks)>,
     ) -> (PackBuilder, Vec<(u32, Fragment)>) {
-        self.encode_with_cipher(keys, keys.create_cipher(&*self.packs.environment), id, blocks).await
+        self.encode_with_cipher(keys, keys.create_cipher(&*self.packs.environment), id, chunks).await
     }
 
     /// Like [`Self::encode_blocks`]. `cipher` comes from `keys`, and equal arguments give equal bytes.
@@ -39,25 +40,33 @@ impl PackWriter<'_> {
         keys: &DiskKeys,
         cipher: Option<SectionCipher>,
         id: PackId,
-        blocks: Vec<(u64, Bytes)>,
+        chunks: Vec<(u32, MemoryBlocks)>,
     ) -> (PackBuilder, Vec<(u32, Fragment)>) {
         let (codec, is_cached) = (self.packs.config.pack_codec, self.is_cached);
         let local_cipher = keys.get_local_cipher().cloned();
         // Most of a checkpoint is journals, which guests rarely read. See `journal/cache-writeback.md`.
         let is_cached_encoded = is_cached && self.requester.class == Class::Checkpoint;
         let encode = move || {
-            let mut builder = PackBuilder::new(id, codec, blocks.len() * (BLOCK_SIZE + 64)).with_cipher(cipher);
+            let block_count = chunks.iter().map(|(_, blocks)| blocks.get_block_bytes()).sum::<usize>() / BLOCK_SIZE;
+            let mut builder = PackBuilder::new(id, codec, block_count * (BLOCK_SIZE + 64)).with_cipher(cipher);
             let (mut fragments, mut frames) = (Vec::new(), Frames::new());
             let mut raw = Vec::with_capacity(CHUNK_SIZE.strict_as::<usize>());
-            for group in blocks.chunk_by(|left, right| get_chunk_index(left.0) == get_chunk_index(right.0)) {
-                raw.clear();
-                group.iter().for_each(|(_, data)| raw.extend_from_slice(data));
-                let stored = group.iter().fold(0, |mask, (block, _)| mask | get_block_bit(*block));
-                let fragment = Fragment { location: builder.append_frame(&raw), masks: Masks { stored, live: stored } };
-                fragments.push((get_chunk_index(group[0].0), fragment));
-                if is_cached_encoded && get_padded_length(fragment.location) < raw.len() {
+            for (chunk, blocks) in &chunks {
+                let (stored, payload) = (blocks.get_mask(), blocks.get_whole_payload());
+                let location = if let Some(payload) = payload {
+                    builder.append_compressed_frame(payload)
+                } else {
+                    blocks.concatenate_blocks(&mut raw);
+                    builder.append_frame(&raw)
+                };
+                let fragment = Fragment { location, masks: Masks { stored, live: stored } };
+                fragments.push((*chunk, fragment));
+                if is_cached_encoded && get_padded_length(fragment.location) < blocks.get_block_bytes() {
                     frames.push(describe_encoded_frame(fragment.location, builder.get_entry(fragment.location)));
                 } else if is_cached {
+                    if payload.is_some() {
+                        blocks.concatenate_blocks(&mut raw);
+                    }
                     // A copy, so that a hung cache write cannot retain memory that guest writes wait for.
                     let (key, parts) = (get_frame_key(fragment.location), vec![Bytes::copy_from_slice(&raw)]);
                     frames.push(NewFrame { key, parts, cipher: local_cipher.clone() });
@@ -88,27 +97,36 @@ impl PackWriter<'_> {
         self.packs.inventories.record_upload(id, size);
     }
 
-    /// Uploads `blocks` as one pack, and returns their fragments.
+    /// Uploads `blocks`, which are in ascending order, as one pack, and returns their fragments.
     pub async fn upload_blocks(self, keys: &DiskKeys, id: PackId, blocks: Vec<(u64, Bytes)>) -> Vec<(u32, Fragment)> {
-        let (builder, fragments) = self.encode_blocks(keys, id, blocks).await;
+        self.upload_chunks(keys, id, MemoryBlocks::group_by_chunk(blocks)).await
+    }
+
+    async fn upload_chunks(
+        self,
+        keys: &DiskKeys,
+        id: PackId,
+        chunks: Vec<(u32, MemoryBlocks)>,
+    ) -> Vec<(u32, Fragment)> {
+        let (builder, fragments) = self.encode_blocks(keys, id, chunks).await;
         self.upload_pack(builder).await;
         fragments
     }
 
     /// Returns the layer's blocks in ascending order, divided at the first chunk boundary after each `pack_size` bytes.
-    pub fn split_into_packs(self, layer: &Layer) -> Vec<Vec<(u64, Bytes)>> {
+    pub fn split_into_packs(self, layer: &Layer) -> Vec<Vec<(u32, MemoryBlocks)>> {
         let blocks_per_pack = (self.packs.config.pack_size.strict_as::<usize>() / BLOCK_SIZE).max(1);
-        let mut groups: Vec<Vec<(u64, Bytes)>> = Vec::new();
-        for (block, data) in layer.iter_blocks() {
+        let (mut groups, mut block_count): (Vec<Vec<_>>, _) = (Vec::new(), 0);
+        for chunk in layer.list_memory_chunks() {
+            let chunk_block_count = chunk.1.get_block_bytes() / BLOCK_SIZE;
             match groups.last_mut() {
-                Some(group)
-                    if group.len() < blocks_per_pack
-                        || get_chunk_index(group[group.len() - 1].0) == get_chunk_index(block) =>
-                {
-                    group.push((block, data));
+                Some(group) if block_count < blocks_per_pack => group.push(chunk),
+                _ => {
+                    groups.push(vec![chunk]);
+                    block_count = 0;
                 }
-                _ => groups.push(vec![(block, data)]),
             }
+            block_count += chunk_block_count;
         }
         groups
     }
@@ -124,7 +142,7 @@ impl PackWriter<'_> {
         let mut groups = self.split_into_packs(layer);
         let last_group = groups.pop().unwrap_or_default();
         let uploads: Vec<_> =
-            groups.into_iter().map(|group| self.upload_blocks(keys, allocate_pack(), group)).collect();
+            groups.into_iter().map(|group| self.upload_chunks(keys, allocate_pack(), group)).collect();
         let (fragments, (builder, last_fragments)) = futures::join!(
             stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_PACKS).concat(),
             self.encode_blocks(keys, allocate_pack(), last_group)
