@@ -133,17 +133,25 @@ impl Engine {
 
         let deleter = Deleter::new(store.clone(), environment.clone());
         let gate = FormatGate::new(store.clone());
+        let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
+        let index_writer = IndexWriter::new(
+            store.clone(),
+            gate.clone(),
+            hedges.clone(),
+            descriptors.clone(),
+            environment.clone(),
+            config.max_unbatched_entry_count,
+        );
         let heads = HeadStore::new(
             store.clone(),
             gate.clone(),
-            IndexWriter::new(store.clone(), gate.clone(), hedges.clone(), environment.clone()),
+            index_writer,
             GcQueue::new(&config.gc, store.clone(), hedges.clone(), environment.clone()),
             hedges.clone(),
             environment.clone(),
             config.index.page_snapshot_count,
         );
         let index = HeadIndex::new(store.clone(), gate.clone(), heads.clone(), deleter.clone());
-        let descriptors = DescriptorStore::new(store.clone(), hedges.clone(), environment.clone());
         let slots = SlotStore::new(store.clone(), deleter.clone(), memory.clone());
         let log_stores = Arc::new(LogStores {
             connector: log_store_connector,

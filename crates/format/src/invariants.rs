@@ -52,6 +52,8 @@ impl Invariants for GcAudit {}
 impl Invariants for crate::QuotaLedger {}
 impl Invariants for crate::PurgeNotice {}
 impl Invariants for Marker {}
+impl Invariants for crate::HolderBatch {}
+impl Invariants for crate::LogMarker {}
 impl Invariants for KeyStoreBinding {}
 impl Invariants for crate::KeyStoreOwner {}
 impl Invariants for crate::TenantMarker {}

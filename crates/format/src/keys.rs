@@ -7,7 +7,8 @@ mod index;
 mod references;
 
 pub use self::index::{
-    HOLDER_ENTRIES_PREFIX, HolderEntry, IndexKind, LABEL_ENTRIES_PREFIX, LabelEntry, TENANT_ENTRIES_PREFIX, TenantIndex,
+    HOLDER_BATCHES_PREFIX, HOLDER_ENTRIES_PREFIX, HolderBatchKey, HolderEntry, IndexKind, LABEL_ENTRIES_PREFIX,
+    LabelEntry, TENANT_ENTRIES_PREFIX, TenantIndex,
 };
 pub use self::references::*;
 use crate::{DiskId, DiskKey, DiskName, LogId, PackId, PackPosition, PinId, SnapshotId, SnapshotObjectId};

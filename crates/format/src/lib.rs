@@ -12,6 +12,7 @@ mod gc_queue;
 mod head;
 mod head_generations;
 mod history;
+mod holder_batch;
 mod ids;
 mod invariants;
 pub mod keys;
@@ -49,6 +50,7 @@ pub use head::{
 };
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
+pub use holder_batch::{HolderBatch, LogMarker};
 pub use ids::{
     AttachmentId, BucketId, ClusterId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId,
     REPLICA_PREFIX, SnapshotId, SnapshotName, StreamIncarnation, TenantName, is_replica_name,

@@ -20,6 +20,7 @@ pub fn check_key(input: &[u8]) -> AcceptedKinds {
         ),
         ("live", IndexKind::Live.parse_entry_key(key).map(|parsed| IndexKind::Live.format_entry_key(&parsed))),
         ("holder", HolderEntry::parse_key(key).as_ref().map(HolderEntry::format_key)),
+        ("holder batch", HolderBatchKey::parse(key).as_ref().map(HolderBatchKey::format)),
         ("label", LabelEntry::parse_key(key).as_ref().map(LabelEntry::format_key)),
         ("gc batch", GcBatchKey::parse(key).as_ref().map(GcBatchKey::format)),
         ("purge notice", PurgeNotice::parse_key(key).map(PurgeNotice::format_key)),

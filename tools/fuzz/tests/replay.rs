@@ -92,6 +92,7 @@ fn replays_stored_objects_of_every_version() {
         ("gc batch", GcBatch::VERSION),
         ("gc audit", GcAudit::VERSION),
         ("gc purge notice", PurgeNotice::VERSION),
+        ("holder batch", HolderBatch::VERSION),
         ("quota ledger", QuotaLedger::VERSION),
         ("marker", Marker::VERSION),
         ("group marker", GroupMarker::VERSION),
@@ -104,8 +105,15 @@ fn replays_stored_objects_of_every_version() {
         ("usage", RunUsage::VERSION),
         ("history", AccessHistory::VERSION),
     ];
-    let kinds_after_format_1 =
-        ["bucket format", "quota ledger", "group marker", "checkpoint table", "snapshot page", "snapshot directory"];
+    let kinds_after_format_1 = [
+        "bucket format",
+        "holder batch",
+        "quota ledger",
+        "group marker",
+        "checkpoint table",
+        "snapshot page",
+        "snapshot directory",
+    ];
     let versioned_kinds = newest_versions.into_iter().flat_map(|(kind, newest_version)| {
         let oldest_version = if kinds_after_format_1.contains(&kind) || kind.starts_with("gc ") { 2 } else { 1 };
         (oldest_version..=newest_version).map(move |version| format!("{kind} {version}"))

@@ -333,6 +333,9 @@ fn maps_each_rule_of_holder_index_to_an_engine_test() {
         KeepEntryDuringSwap: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
         ReplaceRemovedEntry: "rules::holder_index::late_removal_does_not_hide_the_next_wake",
         RemoveOnlyRecoveredEntry: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
+        ExpandBeforeRemoval: "rules::holder_batches::keeps_a_batch_until_its_entries_are_written",
+        ListBatchesFirst: "rules::holder_batches::listing_finds_the_disks_of_a_batch_that_is_expanded_meanwhile",
+        BatchOnlyWithoutOlderHosts: "rules::holder_batches::each_wake_writes_its_entry_beside_an_older_host",
     }
 }
 

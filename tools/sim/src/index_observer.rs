@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use wakedisk_format::keys::{self, HolderEntry, IndexKind, LabelEntry};
+use wakedisk_format::keys::{self, HolderBatchKey, HolderEntry, IndexKind, LabelEntry};
 use wakedisk_format::{
-    DiskKey, DiskName, DiskState, Head, LogDescriptor, LogId, LogState, ReleaseReason, decode_object,
+    DiskKey, DiskName, DiskState, Head, HolderBatch, LogDescriptor, LogId, LogState, ReleaseReason, decode_object,
 };
 
 /// A copy of the objects that the checks need, since an observer cannot read the store.
@@ -15,6 +15,7 @@ pub struct IndexObserver {
     heads: BTreeMap<DiskKey, Head>,
     entries: BTreeSet<(IndexKind, DiskKey)>,
     holder_entries: BTreeSet<HolderEntry>,
+    holder_batches: BTreeMap<HolderBatchKey, Vec<HolderEntry>>,
     label_entries: BTreeSet<LabelEntry>,
     recovered_descriptor_keys: BTreeSet<String>,
     /// Swaps that landed after the recovery of their log. They have held nothing, and need no entry.
@@ -27,6 +28,13 @@ fn update_set<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
 
 impl IndexObserver {
     pub fn check_change(&mut self, object_key: &str, body: Option<&Bytes>) -> anyhow::Result<()> {
+        if let Some(key) = HolderBatchKey::parse(object_key) {
+            let batch: HolderBatch = body.and_then(|body| decode_object(object_key, body).ok()).unwrap_or_default();
+            let entries = batch.disk_names.iter().map(|name| key.build_entry(name)).collect();
+            let previous = self.holder_batches.insert(key, entries).unwrap_or_default();
+            let is_affected = |key: &&DiskKey| previous.iter().any(|entry| entry.disk_name == key.name);
+            return self.heads.keys().filter(is_affected).try_for_each(|key| self.check_head(key));
+        }
         match self.record_change(object_key, body) {
             Some(name) => self.heads.keys().filter(|key| key.name == name).try_for_each(|key| self.check_head(key))?,
             None => return Ok(()),
@@ -94,7 +102,7 @@ impl IndexObserver {
             };
             let is_late = self.late_holders.contains(&(key.clone(), holder.log_id));
             ensure!(
-                is_late || self.holder_entries.iter().any(is_match),
+                is_late || self.holder_entries.iter().chain(self.holder_batches.values().flatten()).any(is_match),
                 "the index of {} lacks {key:?}",
                 holder.host_name
             );

@@ -172,6 +172,8 @@ fn generate_engine_config(random: &Random, scenario: &Scenario, host_name: &str)
         },
         ..EngineConfig::default()
     };
+    // Derived from another setting, so that each seed keeps its other draws.
+    config.max_unbatched_entry_count *= usize::from(config.lane_count == 32);
     config.gc.reattach_timeout = config.gc.grace_period;
     config.gc.log_retention = config.gc.grace_period / 30;
     if scenario.erasable_zone.is_some() && random.draw_bool(0.85) {

@@ -8,18 +8,26 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::timeout;
-use wakedisk_format::{CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::{Instant, timeout};
+use wakedisk_format::{
+    CordonState, LogDescriptor, LogId, LogMarker, LogState, Marker, decode_object, encode_object, keys,
+};
 use wakedisk_store::{Class, ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
+use crate::util::race::race_copies;
 use crate::util::reread::read_until_confirmed;
 
 /// Guests wait for a read in [`Class::Commit`], so it gets a further request after each of these delays.
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
+
+/// A batch of holders' entries relies on a listing of the logs that is at most this old.
+const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
+const MAX_LISTING_COPY_COUNT: usize = 3;
 
 const LOG_SERVER_MARKER_KEY: &str = "cluster/log-servers";
 
@@ -52,6 +60,10 @@ impl StoredDescriptor {
     }
 }
 
+fn encode_log_marker(key: &str) -> Bytes {
+    encode_object(key, &LogMarker { reads_holder_batches: true })
+}
+
 fn format_superseded_marker_key(log_id: LogId) -> String {
     keys::format_log_prefix(log_id) + "superseded"
 }
@@ -61,11 +73,16 @@ pub(crate) struct DescriptorStore {
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     created_log_ids: Mutex<BTreeSet<LogId>>,
+    /// When the latest listing of the logs began, and whether all their hosts read batches of holders' entries.
+    last_listing: Mutex<Option<(Instant, bool)>>,
+    /// Lets concurrent batches share a listing.
+    listing_lock: AsyncMutex<()>,
 }
 
 impl DescriptorStore {
     pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        Arc::new(Self { store, hedges, environment, created_log_ids: Mutex::default() })
+        let (created_log_ids, last_listing, listing_lock) = Default::default();
+        Arc::new(Self { store, hedges, environment, created_log_ids, last_listing, listing_lock })
     }
 
     fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
@@ -153,7 +170,7 @@ impl DescriptorStore {
             if let WriteOutcome::Written(etag) = self.store.create(Class::Recovery.into(), &key, body).await {
                 self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
-                let (marker, class) = (encode_object(&marker_key, &Marker), Class::Recovery);
+                let (marker, class) = (encode_log_marker(&marker_key), Class::Recovery);
                 let copy_count = self.hedges.choose_write_copy_count(class, &marker_key, 0);
                 self.store.put_immutable_hedged(class.into(), &marker_key, marker, copy_count).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
@@ -274,8 +291,29 @@ impl DescriptorStore {
 
     /// Lists the logs that have not been recovered and cleaned up, in order of id.
     pub async fn list_logs(&self, class: Class) -> Vec<LogId> {
+        let (started_at, marker_size) = (Instant::now(), encode_log_marker("").len() as u64);
         let markers = self.store.list_all(class.into(), keys::LOG_MARKERS_PREFIX, None).await;
         self.hedges.set_host_count(markers.len());
-        markers.iter().filter_map(|marker| keys::parse_log_marker_key(&marker.key)).collect()
+        let parsed = markers.iter().filter_map(|marker| Some((keys::parse_log_marker_key(&marker.key)?, marker.size)));
+        let mut last_listing = self.last_listing.lock();
+        if last_listing.is_none_or(|(time, _)| time <= started_at) {
+            *last_listing = Some((started_at, parsed.clone().all(|(_, size)| size >= marker_size)));
+        }
+        parsed.map(|(log_id, _)| log_id).collect()
+    }
+
+    /// Returns false if the latest listing had a log whose host does not read batches of holders' entries.
+    pub fn are_holder_batches_read(&self) -> bool {
+        self.last_listing.lock().is_none_or(|(_, are_read)| are_read)
+    }
+
+    /// Like [`Self::are_holder_batches_read`], for a listing that began at most [`MAX_LISTING_AGE`] before this call.
+    pub async fn confirm_holder_batches_are_read(&self, class: Class) -> bool {
+        let (called_at, _guard) = (Instant::now(), self.listing_lock.lock().await);
+        if self.last_listing.lock().is_none_or(|(time, _)| time + MAX_LISTING_AGE < called_at) {
+            let copy_count = self.hedges.choose_copy_count(class, 0).min(MAX_LISTING_COPY_COUNT);
+            race_copies(copy_count, || self.list_logs(class)).await;
+        }
+        self.are_holder_batches_read()
     }
 }

@@ -18,7 +18,8 @@ use wakedisk_store::{ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use super::format_gate::{FormatGate, FormatStage};
 use super::gc_queue::GcQueue;
-use super::index_writer::{EntryWrite, IndexWriter};
+use super::holder_batcher::EntryWrite;
+use super::index_writer::IndexWriter;
 use super::listing::explain_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};

@@ -1,25 +1,23 @@
 //! Writes the indexes' entries, and tracks those that let this process hold a disk.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wakedisk_format::keys::{HolderEntry, IndexKind};
+use wakedisk_format::keys::{HolderBatchKey, HolderEntry, IndexKind};
 use wakedisk_format::{DiskKey, DiskName, Holder, LogId, Marker, encode_object};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
-use super::FormatGate;
+use super::holder_batcher::{EntryWrite, HolderBatcher, WrittenBatch};
+use super::{DescriptorStore, FormatGate};
 use crate::pacing::hedging::HedgeBudget;
 
 /// A disk is handed to a log only once.
 const HANDOVER_NONCE: u64 = 0;
-
-/// The PUT of an entry, which proceeds while nothing awaits it.
-pub(crate) type EntryWrite = Shared<BoxFuture<'static, ()>>;
 
 /// An entry that this process has written, and that its further swaps can rely on.
 struct CachedEntry {
@@ -32,6 +30,19 @@ struct CachedEntry {
     /// Those swaps that have not returned. One that was cancelled can still take effect.
     undecided_swap_count: usize,
     used_at: Instant,
+}
+
+impl CachedEntry {
+    fn create_guard(&self) -> HolderEntryGuard {
+        HolderEntryGuard { write: self.write.clone(), _token: self.token.clone() }
+    }
+
+    fn is_in_use(&self, is_open: impl Fn(&HolderEntry) -> bool) -> bool {
+        Arc::strong_count(&self.token) > 1
+            || self.undecided_swap_count > 0
+            || self.write.clone().now_or_never().is_none()
+            || is_open(&self.entry)
+    }
 }
 
 /// Keeps this process from removing an entry.
@@ -52,6 +63,19 @@ pub(crate) struct RetiredEntry {
     pub disk_keys: BTreeSet<DiskKey>,
 }
 
+impl From<CachedEntry> for RetiredEntry {
+    fn from(CachedEntry { entry, disk_keys, .. }: CachedEntry) -> Self {
+        Self { entry, disk_keys }
+    }
+}
+
+/// A batch of this process that is to be replaced by its entries.
+pub(crate) struct DueBatch {
+    pub key: HolderBatchKey,
+    pub used_entries: Vec<(HolderEntry, HolderEntryGuard)>,
+    pub retired_entries: Vec<RetiredEntry>,
+}
+
 fn build_entry(holder: &Holder, name: &DiskName, nonce: u64) -> HolderEntry {
     HolderEntry { host_name: holder.host_name.clone(), disk_name: name.clone(), log_id: holder.log_id, nonce }
 }
@@ -61,6 +85,7 @@ pub(crate) struct IndexWriter {
     pub(super) gate: Arc<FormatGate>,
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
+    batcher: Arc<HolderBatcher>,
     holder_entries: Mutex<BTreeMap<(DiskName, LogId), CachedEntry>>,
 }
 
@@ -69,9 +94,13 @@ impl IndexWriter {
         store: Arc<Store>,
         gate: Arc<FormatGate>,
         hedges: Arc<HedgeBudget>,
+        descriptors: Arc<DescriptorStore>,
         environment: Arc<dyn Environment>,
+        max_unbatched_count: usize,
     ) -> Arc<Self> {
-        Arc::new(Self { store, gate, hedges, environment, holder_entries: Mutex::default() })
+        let batcher =
+            HolderBatcher::new(store.clone(), hedges.clone(), descriptors, environment.clone(), max_unbatched_count);
+        Arc::new(Self { store, gate, hedges, environment, batcher, holder_entries: Mutex::default() })
     }
 
     /// The condition keeps an entry from being overwritten, during which erasure-coded MinIO omits it from listings.
@@ -108,12 +137,16 @@ impl IndexWriter {
         name: &DiskName,
         is_hedged: bool,
     ) -> HolderEntryGuard {
-        self.prepare_entry(class, holder, name, is_hedged, || self.environment.generate_random())
+        self.prepare_entry(holder, name, || self.batcher.start_write(class, holder, name, is_hedged))
     }
 
     /// Like [`Self::prepare_holder_entry`] for the `holder` of another process, which can derive the entry's key.
     pub fn prepare_handover_entry(self: &Arc<Self>, holder: &Holder, name: &DiskName) -> HolderEntryGuard {
-        self.prepare_entry(Class::Control, holder, name, false, || HANDOVER_NONCE)
+        self.prepare_entry(holder, name, || {
+            let entry = build_entry(holder, name, HANDOVER_NONCE);
+            let write = self.start_write(Class::Control.into(), entry.format_key(), false);
+            (entry, write)
+        })
     }
 
     /// Makes this process remove the entry of a hand-over after use. It writes that too, since release 0.4.0 does not.
@@ -123,22 +156,19 @@ impl IndexWriter {
     }
 
     fn prepare_entry(
-        self: &Arc<Self>,
-        class: Class,
+        &self,
         holder: &Holder,
         name: &DiskName,
-        is_hedged: bool,
-        get_nonce: impl Fn() -> u64,
+        start_write: impl FnOnce() -> (HolderEntry, EntryWrite),
     ) -> HolderEntryGuard {
         let mut entries = self.holder_entries.lock();
         let cached = entries.entry((name.clone(), holder.log_id)).or_insert_with(|| {
-            let entry = build_entry(holder, name, get_nonce());
-            let write = self.start_write(class.into(), entry.format_key(), is_hedged);
+            let (entry, write) = start_write();
             let (token, disk_keys) = Default::default();
             CachedEntry { entry, write, token, disk_keys, undecided_swap_count: 0, used_at: Instant::now() }
         });
         cached.used_at = Instant::now();
-        HolderEntryGuard { write: cached.write.clone(), _token: cached.token.clone() }
+        cached.create_guard()
     }
 
     /// Records that the head at `key` may name `holder`, and applies `update`. The caller has a guard of the entry.
@@ -184,13 +214,40 @@ impl IndexWriter {
     ) -> Vec<RetiredEntry> {
         let mut entries = self.holder_entries.lock();
         let retired = entries.extract_if(.., |_, cached| {
-            let is_in_use = Arc::strong_count(&cached.token) > 1 || cached.undecided_swap_count > 0;
-            if is_in_use || cached.write.clone().now_or_never().is_none() || is_open(&cached.entry) {
+            if cached.is_in_use(&is_open) {
                 cached.used_at = Instant::now();
                 return false;
             }
-            cached.used_at.elapsed() >= min_idle_duration
+            cached.used_at.elapsed() >= min_idle_duration && !self.batcher.is_batched(&cached.entry)
         });
-        retired.map(|(_, CachedEntry { entry, disk_keys, .. })| RetiredEntry { entry, disk_keys }).collect()
+        retired.map(|(_, cached)| cached.into()).collect()
+    }
+
+    pub fn has_holder_batches(&self) -> bool {
+        self.batcher.has_written_batches()
+    }
+
+    /// Returns up to `max_count` of the batches that are older than `min_age`, and retires their unused entries.
+    pub fn take_due_batches(
+        &self,
+        min_age: Duration,
+        max_count: usize,
+        is_open: impl Fn(&HolderEntry) -> bool,
+    ) -> Vec<DueBatch> {
+        let mut entries = self.holder_entries.lock();
+        let split_batch = |WrittenBatch { key, disk_names, .. }| {
+            let mut batch = DueBatch { key, used_entries: Vec::new(), retired_entries: Vec::new() };
+            for name in disk_names {
+                let Entry::Occupied(cached) = entries.entry((name, batch.key.log_id)) else {
+                    unreachable!("a batched entry is not retired")
+                };
+                match cached.get().is_in_use(&is_open) {
+                    true => batch.used_entries.push((cached.get().entry.clone(), cached.get().create_guard())),
+                    false => batch.retired_entries.push(cached.remove().into()),
+                }
+            }
+            batch
+        };
+        self.batcher.take_batches(min_age, max_count).into_iter().map(split_batch).collect()
     }
 }

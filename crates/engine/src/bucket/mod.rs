@@ -11,6 +11,7 @@ mod gc_queue;
 mod head_scan;
 mod header_limits;
 mod heads;
+mod holder_batcher;
 mod incarnations;
 mod index;
 mod index_writer;
@@ -44,7 +45,7 @@ pub(crate) use self::head_scan::{ListedHead, MIN_HEADS_PER_LIST};
 pub(crate) use self::header_limits::{HeaderLimits, HeaderPermit, get_max_slot_read_count};
 pub(crate) use self::heads::{HeadStore, HeadWrite, MAX_PROMPT_REFUSAL_DURATION, SnapshotLoad, StoredHead};
 pub(crate) use self::index::{AttributeEntries, AuditedKey, HeadIndex, NamePage};
-pub(crate) use self::index_writer::{HolderEntryGuard, IndexWriter, RetiredEntry};
+pub(crate) use self::index_writer::{DueBatch, HolderEntryGuard, IndexWriter, RetiredEntry};
 pub(crate) use self::key_ranges::{IndexPage, KeyRange, compare_keys, compare_names, get_last_key, scan_pages};
 pub(crate) use self::listing::has_confirmed_packs;
 pub(crate) use self::locations::{

@@ -107,9 +107,12 @@ impl<'a> GcContext<'a> {
                 collector.queue.defer_entry(GcEntry::from_key(&stored.key), Duration::ZERO);
             }
         };
+        let (host_name, is_recovered) = (Some(log.descriptor.host_name.as_str()), log.is_recovered());
+        if !self.is_dry_run {
+            collector.index.expand_recovered_batches(host_name, |id| async move { is_recovered && id == log_id }).await;
+        }
         loop {
             self.charge_operations(1).await;
-            let host_name = Some(log.descriptor.host_name.as_str());
             let (mut entries, is_truncated) =
                 collector.index.list_holder_page(requester, host_name, after.as_ref()).await;
             after = entries.last().cloned();

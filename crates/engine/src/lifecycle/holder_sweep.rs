@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wakedisk_format::LogId;
 use wakedisk_format::keys::HolderEntry;
@@ -18,6 +19,10 @@ use crate::protocol::head::get_responsible_holder;
 /// An entry outlasts its disk's sleep by one to two intervals, in which another wake on this host writes none.
 const RETIREMENT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(600);
+/// A batch is replaced by its entries at this age. The disks that have slept by then need none.
+const EXPANSION_DELAY: Duration = Duration::from_secs(60);
+/// The batches that are expanded between two checks for an older host.
+const BATCHES_PER_EXPANSION: usize = 8;
 /// By then, this host's previous process is recovered, and its disks are resumed.
 const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
@@ -35,23 +40,53 @@ pub(crate) struct HolderSweep {
 
 impl HolderSweep {
     pub async fn run(self) {
-        futures::join!(self.remove_own_entries(), self.remove_recovered_entries());
+        let kept_entries = &Mutex::default();
+        futures::join!(
+            self.remove_own_entries(kept_entries),
+            self.expand_own_batches(kept_entries),
+            self.remove_recovered_entries()
+        );
+    }
+
+    fn is_open(&self, entry: &HolderEntry, log_id: LogId) -> bool {
+        entry.log_id == log_id && self.disks.get(&entry.disk_name).is_some()
+    }
+
+    /// Does not wait for [`EXPANSION_DELAY`] once a host has started that does not read batches.
+    async fn expand_own_batches(&self, kept_entries: &Mutex<Vec<RetiredEntry>>) {
+        let writer = &self.heads.index_writer;
+        loop {
+            sleep(RETIREMENT_INTERVAL).await;
+            while writer.has_holder_batches() {
+                let is_urgent = !self.descriptors.confirm_holder_batches_are_read(Class::Control).await;
+                let (min_age, max_count) =
+                    if is_urgent { (Duration::ZERO, usize::MAX) } else { (EXPANSION_DELAY, BATCHES_PER_EXPANSION) };
+                let log_id = self.logs.wait_for_active().await.id;
+                let batches = writer.take_due_batches(min_age, max_count, |entry| self.is_open(entry, log_id));
+                if batches.is_empty() {
+                    break;
+                }
+                let retired_entries = self.index.expand_own_batches(batches, is_urgent).await;
+                kept_entries.lock().extend(retired_entries);
+            }
+        }
     }
 
     /// Removes the entries of this process's current log. Those of other logs wait for their recovery.
-    async fn remove_own_entries(&self) {
-        let (mut kept_entries, mut retried_at) = (Vec::new(), Instant::now());
+    async fn remove_own_entries(&self, kept_entries: &Mutex<Vec<RetiredEntry>>) {
+        let mut retried_at = Instant::now();
         loop {
             sleep(RETIREMENT_INTERVAL).await;
             let log_id = self.logs.wait_for_active().await.id;
-            let is_open = |entry: &HolderEntry| entry.log_id == log_id && self.disks.get(&entry.disk_name).is_some();
+            let is_open = |entry: &HolderEntry| self.is_open(entry, log_id);
             let mut entries = self.heads.index_writer.retire_holder_entries(RETIREMENT_INTERVAL, is_open);
             if retried_at.elapsed() >= RETRY_INTERVAL {
-                entries.append(&mut kept_entries);
+                entries.append(&mut kept_entries.lock());
                 retried_at = Instant::now();
             }
             entries.retain(|retired| retired.entry.log_id == log_id);
-            kept_entries.extend(self.index.remove_holder_entries(entries, None).await);
+            let needed_entries = self.index.remove_holder_entries(entries, None).await;
+            kept_entries.lock().extend(needed_entries);
         }
     }
 
@@ -79,7 +114,13 @@ impl HolderSweep {
         true
     }
 
+    async fn is_recovered(&self, log_id: LogId) -> bool {
+        self.logs.get_newest().is_none_or(|log| log.id != log_id)
+            && self.descriptors.read_descriptor(Class::Gc, log_id).await.is_ok_and(|log| log.is_recovered())
+    }
+
     async fn sweep_entries(&self, host_name: Option<&str>) {
+        self.index.expand_recovered_batches(host_name, |log_id| self.is_recovered(log_id)).await;
         let mut after = None;
         loop {
             let (entries, is_truncated) =
@@ -87,11 +128,8 @@ impl HolderSweep {
             after = entries.last().cloned();
             let mut entries_by_log = BTreeMap::<LogId, Vec<HolderEntry>>::new();
             entries.into_iter().for_each(|entry| entries_by_log.entry(entry.log_id).or_default().push(entry));
-            for (log_id, entries) in entries_by_log
-                .into_iter()
-                .filter(|(log_id, _)| self.logs.get_newest().is_none_or(|log| log.id != *log_id))
-            {
-                if self.descriptors.read_descriptor(Class::Gc, log_id).await.is_ok_and(|log| log.is_recovered()) {
+            for (log_id, entries) in entries_by_log {
+                if self.is_recovered(log_id).await {
                     let reads = stream::iter(entries).map(|entry| self.retire_if_unneeded(entry));
                     let unneeded = reads.buffered(CONCURRENT_HEAD_READS).concat().await;
                     self.index.remove_holder_entries(unneeded, Some(log_id)).await;

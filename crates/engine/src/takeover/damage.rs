@@ -188,7 +188,12 @@ impl Recoverer {
         if !self.index.is_complete() || is_replacement_descriptor(descriptor) {
             return self.scan_held_disks(Class::Recovery, log_id).await;
         }
-        let (requester, mut names, mut after) = (Class::Recovery.into(), BTreeSet::new(), None);
+        let (requester, mut after) = (Class::Recovery.into(), None);
+        let Ok(batched) = self.index.list_batched_entries(requester, Some(&descriptor.host_name)).await else {
+            return self.scan_held_disks(Class::Recovery, log_id).await;
+        };
+        let batched = batched.into_iter().filter(|entry| entry.log_id == log_id);
+        let mut names = BTreeSet::from_iter(batched.map(|entry| entry.disk_name));
         loop {
             let (entries, is_truncated) =
                 self.index.list_holder_page(requester, Some(&descriptor.host_name), after.as_ref()).await;

@@ -5,6 +5,7 @@ pub mod bounded_map;
 pub mod memory;
 pub mod name_locks;
 pub mod precondition;
+pub mod race;
 pub mod range_set;
 pub mod rate_meter;
 pub mod request_scope;

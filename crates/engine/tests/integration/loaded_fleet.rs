@@ -91,6 +91,8 @@ pub struct Activity {
     pub flush_latencies: Vec<Duration>,
     /// Includes the requests that were throttled.
     pub put_count: usize,
+    /// Those that the store has not refused.
+    pub accepted_put_count: usize,
     /// PUTs of a commit object that had been sent before.
     pub duplicate_count: usize,
     pub commit_bytes: usize,
@@ -159,7 +161,11 @@ impl Backend for LimitedBackend {
         if shard == 0 && !shard_latency.is_zero() {
             sleep(shard_latency).await;
         }
-        self.send_request(1, byte_count, self.connection.put(key, body, condition)).await
+        let put = async {
+            self.activity.lock().accepted_put_count += 1;
+            self.connection.put(key, body, condition).await
+        };
+        self.send_request(1, byte_count, put).await
     }
 
     async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Engine, EngineConfig, WakeMode};
 use wakedisk_format::keys;
 use wakedisk_test_support::{Fault, Method};
 
-use crate::fixture::{Cluster, Host, Image, generate_block, parse_name, sleep_seconds};
+use crate::fixture::{Cluster, DISK_SIZE, Host, Image, generate_block, parse_name, sleep_seconds};
 use crate::loaded_fleet::{Conditions, LoadedFleet};
 
 /// A host's share of the standard store's limits in a fleet of 125.
@@ -187,7 +188,35 @@ async fn recovered_disk_with_few_records_takes_one_pack_one_entry_and_two_swaps(
     let count_puts = |prefix| {
         requests.lock().iter().filter(|(method, key)| *method == Method::Put && key.starts_with(prefix)).count()
     };
-    assert_eq!(["packs/", "held/", "heads/"].map(count_puts), [10, 10, 20]);
+    assert_eq!(["packs/", "held/", "held-batches/", "heads/"].map(count_puts), [10, 8, 1, 20]);
     hosts[0].process.crash();
     cluster.assert_content(&disks[0].0, &disks[0].1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_wakes_on_a_throttled_store_takes_little_more_than_one_put_each() {
+    const HOST_COUNT: usize = 4;
+    const DISKS_PER_HOST: usize = 800;
+    let fleet = LoadedFleet::new();
+    let (hosts, activities): (Vec<_>, Vec<_>) = join_all((0..HOST_COUNT as u64).map(|index| {
+        fleet.start_host(index, |config| config.write_hedge_count = EngineConfig::default().write_hedge_count)
+    }))
+    .await
+    .into_iter()
+    .unzip();
+    let creator = fleet.cluster.start_host().await;
+    let names = Vec::from_iter((0..HOST_COUNT * DISKS_PER_HOST).map(|index| parse_name(&format!("disk-{index}"))));
+    join_all(names.iter().map(async |name| creator.engine.create_disk(name, DISK_SIZE).await.unwrap())).await;
+    let [write_rate, read_rate] = [WRITE_RATE_PER_HOST, READ_RATE_PER_HOST].map(|rate| Some(rate * HOST_COUNT as f64));
+    fleet.set_conditions(Conditions { write_rate, read_rate, ..Conditions::default() });
+    sleep_seconds(40).await;
+    let count_puts = || activities.iter().map(|activity| activity.lock().accepted_put_count).sum::<usize>();
+    let (previous_put_count, started_at) = (count_puts(), tokio::time::Instant::now());
+    let wake_disks = async |(host, names): (&Host, &[_])| {
+        let wake_disk = async |name| drop(host.engine.wake_disk(name, WakeMode::Normal).await.unwrap());
+        stream::iter(names).for_each_concurrent(256, wake_disk).await;
+    };
+    join_all(hosts.iter().zip(names.chunks(DISKS_PER_HOST)).map(wake_disks)).await;
+    let puts_per_wake = (count_puts() - previous_put_count) as f64 / names.len() as f64;
+    assert!(puts_per_wake <= 1.3, "puts_per_wake={puts_per_wake} elapsed={:?}", started_at.elapsed());
 }

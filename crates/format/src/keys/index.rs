@@ -4,6 +4,8 @@ use crate::{DiskKey, DiskName, LogId, TenantName};
 
 /// Holds the entries of the disks that each host holds, has suspended or has lost in a takeover.
 pub const HOLDER_ENTRIES_PREFIX: &str = "held/";
+/// Holds the batches that stand for such entries until they are written.
+pub const HOLDER_BATCHES_PREFIX: &str = "held-batches/";
 /// Holds an entry for each label of each live disk.
 pub const LABEL_ENTRIES_PREFIX: &str = "labels/";
 
@@ -106,6 +108,38 @@ impl HolderEntry {
     }
 }
 
+/// The key of a [`HolderBatch`](crate::HolderBatch). It has the fields that the batch's entries share.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HolderBatchKey {
+    pub host_name: String,
+    pub log_id: LogId,
+    pub nonce: u64,
+}
+
+impl HolderBatchKey {
+    pub fn format_host_prefix(host_name: &str) -> String {
+        format!("{HOLDER_BATCHES_PREFIX}host-{host_name}/")
+    }
+
+    pub fn format(&self) -> String {
+        let Self { host_name, log_id, nonce } = self;
+        append_checksum(format!("{}{log_id}-{nonce:016x}", Self::format_host_prefix(host_name)))
+    }
+
+    pub fn parse(key: &str) -> Option<Self> {
+        let (host_name, suffix) = key.strip_prefix(HOLDER_BATCHES_PREFIX)?.strip_prefix("host-")?.split_once('/')?;
+        let (log_id, suffix) = suffix.split_once('-')?;
+        let nonce = u64::from_str_radix(suffix.get(..16)?, 16).ok()?;
+        Some(Self { host_name: host_name.to_owned(), log_id: log_id.parse().ok()?, nonce })
+            .filter(|parsed| parsed.format() == key)
+    }
+
+    pub fn build_entry(&self, disk_name: &DiskName) -> HolderEntry {
+        let Self { host_name, log_id, nonce } = self.clone();
+        HolderEntry { host_name, disk_name: disk_name.clone(), log_id, nonce }
+    }
+}
+
 /// Says that the head at `disk_key` may have a label with `label_hash`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LabelEntry {
@@ -160,13 +194,15 @@ fn refuses_a_key_with_any_flipped_bit() {
     assert_eq!(LabelEntry::parse_key(&label_key), Some(label_entry));
     assert_eq!(IndexKind::Live.parse_entry_key(&live_key), Some(disk_key));
     assert_eq!(HolderEntry::parse_key(&holder_key), Some(entry));
-    for key in [live_key, holder_key, label_key] {
+    let batch_key = HolderBatchKey { host_name: "..".to_owned(), log_id: 7.into(), nonce: 1 };
+    assert_eq!(HolderBatchKey::parse(&batch_key.format()).as_ref(), Some(&batch_key));
+    for key in [live_key, holder_key, label_key, batch_key.format()] {
         for bit in 0..8 * key.len() {
             let mut bytes = key.clone().into_bytes();
             bytes[bit / 8] ^= 1 << (bit % 8);
             let corrupted = String::from_utf8_lossy(&bytes);
             assert_eq!((IndexKind::Live.parse_entry_key(&corrupted), HolderEntry::parse_key(&corrupted)), (None, None));
-            assert_eq!(LabelEntry::parse_key(&corrupted), None);
+            assert_eq!((LabelEntry::parse_key(&corrupted), HolderBatchKey::parse(&corrupted)), (None, None));
         }
     }
 }

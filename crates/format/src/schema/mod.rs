@@ -8,7 +8,7 @@ use prost::Message;
 
 use crate::{
     AttachmentId, BucketFormat, BucketId, ClusterId, ClusterIdentity, CordonState, DiskId, DiskKey, DiskName, Features,
-    FormatError, Location, LogId, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
+    FormatError, HolderBatch, Location, LogId, LogMarker, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -146,6 +146,14 @@ impl Wire<EmptyMessage> for Marker {
         Ok(Self)
     }
 }
+
+define_message!(LogMarker => LogMarkerMessage {
+    #[prost(bool, tag = "1")] reads_holder_batches: bool,
+});
+
+define_message!(HolderBatch => HolderBatchMessage {
+    #[prost(string, repeated, tag = "1")] disk_names: Vec<String>,
+});
 
 define_message!(CordonState => CordonStateMessage {
     #[prost(bool, tag = "1")] is_set: bool,

@@ -1,25 +1,67 @@
 //! Lists and removes the entries of the disks that each host holds, has suspended or has lost in a takeover.
 
+use std::collections::BTreeSet;
+
 use futures::StreamExt;
 use futures::future::join_all;
 use wakedisk_format::keys::{HOLDER_ENTRIES_PREFIX, HolderEntry};
 use wakedisk_format::{DiskName, Holder, LogId};
 use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
 
+use super::holder_batches::LIST_COPY_COUNT;
 use super::{HeadIndex, NamePage, list_entries};
-use crate::bucket::{KeyGroup, Precondition, RetiredEntry};
+use crate::bucket::{KeyGroup, Precondition, RetiredEntry, compare_names};
+use crate::error::Result;
 use crate::pacing::gc_rate::GcPriority;
+use crate::util::race::race_copies;
 
 /// The entries that one request removes. Each is validated by a read of its head.
 const MAX_REMOVAL_BATCH_SIZE: usize = 128;
 /// The keys that all hosts together contribute to a page, whose end is that of the host with the lowest names.
 const HELD_KEYS_PER_PAGE: usize = 4000;
 const MIN_HELD_KEYS_PER_HOST: usize = 32;
+const LISTS_PER_HOST_PAGE: usize = 2;
+
+/// Returns the disks of `entries` that start with `name_prefix` and follow `after`.
+fn select_names(entries: Vec<HolderEntry>, name_prefix: &str, after: Option<&DiskName>) -> NamePage {
+    let is_selected = |name: &DiskName| {
+        name.as_str().starts_with(name_prefix) && after.is_none_or(|after| compare_names(name, after).is_gt())
+    };
+    let mut names = Vec::from_iter(entries.into_iter().map(|entry| entry.disk_name).filter(is_selected));
+    names.sort_by(compare_names);
+    NamePage::new(names, false)
+}
 
 impl HeadIndex {
+    /// Returns the first disks after the name `after` that start with `name_prefix` and that `host_name` has an entry for,
+    /// and the logs of those entries. Fails if a batch is unreadable.
+    pub async fn list_host_names(
+        &self,
+        requester: Requester,
+        host_name: &str,
+        name_prefix: &str,
+        after: Option<&DiskName>,
+    ) -> Result<(NamePage, BTreeSet<LogId>)> {
+        let batched = self.list_batched_entries(requester, Some(host_name)).await?;
+        let (mut entries, mut is_truncated) = (Vec::<HolderEntry>::new(), false);
+        for _ in 0..LISTS_PER_HOST_PAGE {
+            let start = entries.last().map(|entry| &entry.disk_name).or(after);
+            let list_page = || self.list_host_page(requester, host_name, name_prefix, start, MAX_KEYS_PER_REQUEST);
+            let page;
+            (page, is_truncated) = race_copies(LIST_COPY_COUNT, list_page).await;
+            entries.extend(page);
+            if !is_truncated {
+                break;
+            }
+        }
+        let log_ids = entries.iter().chain(&batched).map(|entry| entry.log_id).collect();
+        let listed = NamePage::new(entries.into_iter().map(|entry| entry.disk_name).collect(), is_truncated);
+        Ok((NamePage::unite(vec![listed, select_names(batched, name_prefix, after)]), log_ids))
+    }
+
     /// Returns the first entries of `host_name` whose disk names start with `name_prefix` and follow `after`, and whether
     /// more may follow them.
-    pub async fn list_host_page(
+    async fn list_host_page(
         &self,
         requester: Requester,
         host_name: &str,
@@ -40,8 +82,9 @@ impl HeadIndex {
         name_prefix: &str,
         after: Option<&DiskName>,
         list_probable_hosts: impl Future<Output = Vec<String>>,
-    ) -> NamePage {
-        let mut host_names = list_probable_hosts.await;
+    ) -> Result<NamePage> {
+        let (mut host_names, batched) = futures::join!(list_probable_hosts, self.list_batched_entries(requester, None));
+        let batched = select_names(batched?, name_prefix, after);
         host_names.sort_by_cached_key(|host_name| HolderEntry::format_host_prefix(host_name));
         host_names.dedup();
         let limit = (HELD_KEYS_PER_PAGE / host_names.len().max(1)).max(MIN_HELD_KEYS_PER_HOST);
@@ -59,7 +102,7 @@ impl HeadIndex {
             join_all(host_names.iter().map(|host_name| list_host(host_name))),
             join_all((0..=host_names.len()).map(&list_other_hosts))
         );
-        NamePage::unite(pages.into_iter().chain(other_pages.into_iter().flatten()).collect())
+        Ok(NamePage::unite(pages.into_iter().chain(other_pages.into_iter().flatten()).chain([batched]).collect()))
     }
 
     /// Returns the hosts that have an entry, between the exclusive bounds `start` and `end`. Each takes at most one LIST.
@@ -99,7 +142,15 @@ impl HeadIndex {
     /// Returns whether the disk `name` has an entry with the host and the log of `holder`.
     pub async fn has_holder_entry(&self, requester: Requester, holder: &Holder, name: &DiskName) -> bool {
         let prefix = format!("{}{name}/{}", HolderEntry::format_host_prefix(&holder.host_name), holder.log_id);
-        !list_entries(&self.store, requester, (&prefix, None), 1, HolderEntry::parse_key).await.0.is_empty()
+        let is_listed = async || {
+            !list_entries(&self.store, requester, (&prefix, None), 1, HolderEntry::parse_key).await.0.is_empty()
+        };
+        let is_batched = async {
+            let entries = self.list_batched_entries(requester, Some(&holder.host_name)).await.unwrap_or_default();
+            entries.iter().any(|entry| (&entry.disk_name, entry.log_id) == (name, holder.log_id))
+        };
+        // Rule `ListBatchesFirst`.
+        is_listed().await || is_batched.await || is_listed().await
     }
 
     /// Removes each of `entries` unless one of its heads names its log, and returns the others. With `recovered_log_id`,

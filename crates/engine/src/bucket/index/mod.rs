@@ -5,6 +5,7 @@
 mod attributes;
 mod audit;
 mod head_writes;
+mod holder_batches;
 mod holders;
 mod labels;
 mod name_page;
@@ -29,6 +30,7 @@ pub(crate) struct HeadIndex {
     gate: Arc<FormatGate>,
     heads: Arc<HeadStore>,
     deleter: Arc<Deleter>,
+    batch_cache: holder_batches::BatchCache,
 }
 
 /// The entries in one LIST response.
@@ -79,7 +81,7 @@ async fn list_entries<T>(
 
 impl HeadIndex {
     pub fn new(store: Arc<Store>, gate: Arc<FormatGate>, heads: Arc<HeadStore>, deleter: Arc<Deleter>) -> Arc<Self> {
-        Arc::new(Self { store, gate, heads, deleter })
+        Arc::new(Self { store, gate, heads, deleter, batch_cache: Default::default() })
     }
 
     /// Returns whether every head is known to have its entries.

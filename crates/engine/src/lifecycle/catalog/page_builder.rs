@@ -132,6 +132,8 @@ impl<'a> PageBuilder<'a> {
         let list_held_disks = self.filter.is_held.then(|| self.list_held_names(after));
         let (label_pages, held_page) =
             futures::join!(join_all(self.filter.labels.iter().map(&list_label)), OptionFuture::from(list_held_disks));
+        // Only a scan finds the disks of an unreadable batch.
+        let Ok(held_page) = held_page.transpose() else { return self.add_disks_in_order(after).await };
         let page = NamePage::intersect(label_pages.into_iter().chain(held_page).collect());
         let (mut next_after, mut names) = (page.next_after, page.names);
         let batch_size = self.limit.max(MIN_HEADS_PER_BATCH);
@@ -143,7 +145,7 @@ impl<'a> PageBuilder<'a> {
     }
 
     /// Lists the first disks after `after` that any host has an entry for.
-    async fn list_held_names(&self, after: Option<&DiskName>) -> NamePage {
+    async fn list_held_names(&self, after: Option<&DiskName>) -> Result<NamePage> {
         let list_running_hosts = async {
             let log_ids = self.catalog.descriptors.list_logs(REQUESTER.class).await;
             let logs =
@@ -183,26 +185,15 @@ impl<'a> PageBuilder<'a> {
 
     /// Like [`Self::add_disks_in_order`] for the disks that `host_name` has an entry for.
     pub async fn add_disks_of_host(&mut self, host_name: &str, after: Option<&DiskName>) -> Result<Option<DiskName>> {
-        let (mut entries, mut next_after) = (Vec::new(), after.cloned());
-        for _ in 0..MAX_LISTS_PER_PAGE {
-            let (index, name_prefix) = (&self.catalog.index, self.filter.name_prefix);
-            let (page, is_truncated) = index
-                .list_host_page(REQUESTER, host_name, name_prefix, next_after.as_ref(), MAX_KEYS_PER_REQUEST)
-                .await;
-            next_after = page.last().filter(|_| is_truncated).map(|entry| entry.disk_name.clone());
-            entries.extend(page);
-            if next_after.is_none() {
-                break;
-            }
-        }
+        let listing = self.catalog.index.list_host_names(REQUESTER, host_name, self.filter.name_prefix, after);
+        // Only a scan finds the disks of an unreadable batch.
+        let Ok((page, log_ids)) = listing.await else { return self.add_disks_in_order(after).await };
         // A head that is read after its log's recovery need not be read again.
-        let log_ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.log_id));
         let logs = join_all(log_ids.into_iter().map(|log_id| self.catalog.read_descriptor(log_id, &self.reads))).await;
         self.reads
             .recovered_log_ids
             .extend(logs.iter().flatten().filter(|log| log.is_recovered()).map(|log| log.log_id));
-        entries.dedup_by(|left, right| left.disk_name == right.disk_name);
-        self.add_disks(entries.into_iter().map(|entry| Candidate::Name(entry.disk_name)).collect()).await?;
-        Ok(next_after)
+        self.add_disks(page.names.into_iter().map(Candidate::Name).collect()).await?;
+        Ok(page.next_after)
     }
 }

@@ -8,6 +8,7 @@ mod flushes;
 mod gc_queue;
 mod handover;
 mod head_index;
+mod holder_batches;
 mod holder_index;
 mod interim;
 mod label_index;

@@ -1,0 +1,160 @@
+//! Lets the entries of concurrent wakes share one PUT. See `journal/holder-batches.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use wakedisk_format::keys::{HolderBatchKey, HolderEntry};
+use wakedisk_format::{DiskName, Holder, HolderBatch, Marker, encode_object};
+use wakedisk_store::{Class, Direction, Environment, SaturatingDuration, Store};
+
+use super::DescriptorStore;
+use crate::pacing::hedging::HedgeBudget;
+
+/// The removal of a batch is validated by a read of up to this many heads.
+const MAX_BATCH_SIZE: usize = 128;
+/// How long a batch collects entries on a store that does not throttle.
+const MIN_COLLECTION_DELAY: Duration = Duration::from_millis(5);
+/// The same while it throttles, which is reached at a throttle factor of 1.2.
+const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(200);
+
+/// The PUT of an entry, which proceeds while nothing awaits it.
+pub(crate) type EntryWrite = Shared<BoxFuture<'static, ()>>;
+
+/// A batch that still accepts entries.
+struct OpenBatch {
+    class: Class,
+    key: HolderBatchKey,
+    disk_names: Arc<Mutex<Vec<DiskName>>>,
+    write: EntryWrite,
+}
+
+/// A batch that this process has written, and has not begun to expand.
+pub(super) struct WrittenBatch {
+    pub key: HolderBatchKey,
+    pub disk_names: Vec<DiskName>,
+    written_at: Instant,
+}
+
+pub(super) struct HolderBatcher {
+    store: Arc<Store>,
+    hedges: Arc<HedgeBudget>,
+    descriptors: Arc<DescriptorStore>,
+    environment: Arc<dyn Environment>,
+    max_unbatched_count: usize,
+    /// Each unfinished write holds a clone.
+    write_token: Arc<()>,
+    open_batches: Mutex<Vec<OpenBatch>>,
+    written_batches: Mutex<Vec<WrittenBatch>>,
+}
+
+impl HolderBatcher {
+    pub fn new(
+        store: Arc<Store>,
+        hedges: Arc<HedgeBudget>,
+        descriptors: Arc<DescriptorStore>,
+        environment: Arc<dyn Environment>,
+        max_unbatched_count: usize,
+    ) -> Arc<Self> {
+        let (write_token, open_batches, written_batches) = Default::default();
+        Arc::new(Self {
+            store,
+            hedges,
+            descriptors,
+            environment,
+            max_unbatched_count,
+            write_token,
+            open_batches,
+            written_batches,
+        })
+    }
+
+    /// Starts to write an entry of `holder` for the disk `name`, alone or in a batch.
+    pub fn start_write(
+        self: &Arc<Self>,
+        class: Class,
+        holder: &Holder,
+        name: &DiskName,
+        is_hedged: bool,
+    ) -> (HolderEntry, EntryWrite) {
+        let mut batches = self.open_batches.lock();
+        let has_room = |batch: &&OpenBatch| {
+            (batch.class, batch.key.log_id) == (class, holder.log_id) && batch.disk_names.lock().len() < MAX_BATCH_SIZE
+        };
+        if let Some(batch) = batches.iter().find(has_room) {
+            batch.disk_names.lock().push(name.clone());
+            return (batch.key.build_entry(name), batch.write.clone());
+        }
+        let nonce = self.environment.generate_random();
+        let key = HolderBatchKey { host_name: holder.host_name.clone(), log_id: holder.log_id, nonce };
+        let (delay, disk_names) = (self.choose_delay(), Arc::new(Mutex::new(vec![name.clone()])));
+        let (batcher, token) = (self.clone(), self.write_token.clone());
+        let (task_key, task_names) = (key.clone(), disk_names.clone());
+        let write = self.environment.run_detached(async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+                batcher.open_batches.lock().retain(|batch| batch.key != task_key);
+            }
+            let disk_names = std::mem::take(&mut *task_names.lock());
+            batcher.write_entries(class, task_key, disk_names, is_hedged).await;
+            drop(token);
+        });
+        let (entry, write) = (key.build_entry(name), write.boxed().shared());
+        if !delay.is_zero() {
+            batches.push(OpenBatch { class, key, disk_names, write: write.clone() });
+        }
+        (entry, write)
+    }
+
+    /// Returns how long a new write waits for further entries.
+    fn choose_delay(&self) -> Duration {
+        let write_count = Arc::strong_count(&self.write_token) - 1;
+        if !self.descriptors.are_holder_batches_read() {
+            return Duration::ZERO;
+        }
+        let excess = if write_count > 0 { self.store.get_throttle_factor(Direction::Write) - 1.0 } else { 0.0 };
+        let delay = Duration::saturating_from_secs_f64(excess).min(MAX_COLLECTION_DELAY);
+        if write_count >= self.max_unbatched_count { delay.max(MIN_COLLECTION_DELAY) } else { delay }
+    }
+
+    async fn write_entries(&self, class: Class, key: HolderBatchKey, disk_names: Vec<DiskName>, is_hedged: bool) {
+        let write_object = async |object_key: String, body: Bytes, is_hedged| {
+            let copy_count = if is_hedged { self.hedges.choose_write_copy_count(class, &object_key, 0) } else { 1 };
+            self.store.create_hedged(class.into(), &object_key, body, copy_count).await;
+        };
+        let write_entry = |name: &DiskName| {
+            let object_key = key.build_entry(name).format_key();
+            let body = encode_object(&object_key, &Marker);
+            write_object(object_key, body, is_hedged)
+        };
+        if let [name] = &disk_names[..] {
+            return write_entry(name).await;
+        }
+        let body = encode_object(&key.format(), &HolderBatch { disk_names: disk_names.clone() });
+        let write_batch = write_object(key.format(), body, true);
+        // Rule `BatchOnlyWithoutOlderHosts`.
+        if !futures::join!(write_batch, self.descriptors.confirm_holder_batches_are_read(class)).1 {
+            join_all(disk_names.iter().map(write_entry)).await;
+        }
+        self.written_batches.lock().push(WrittenBatch { key, disk_names, written_at: Instant::now() });
+    }
+
+    pub fn has_written_batches(&self) -> bool {
+        !self.written_batches.lock().is_empty()
+    }
+
+    /// Returns whether `entry` is in one of the batches that [`Self::take_batches`] has not returned.
+    pub fn is_batched(&self, entry: &HolderEntry) -> bool {
+        self.written_batches.lock().iter().any(|batch| batch.key.nonce == entry.nonce)
+    }
+
+    /// Removes up to `max_count` of the batches that were written at least `min_age` ago.
+    pub fn take_batches(&self, min_age: Duration, max_count: usize) -> Vec<WrittenBatch> {
+        let mut batches = self.written_batches.lock();
+        batches.extract_if(.., |batch| batch.written_at.elapsed() >= min_age).take(max_count).collect()
+    }
+}
