@@ -6,7 +6,7 @@
 
 **Fix.** The waking host remembers for 30 s how long it has seen the holder idle, and a repetition continues from that. The time between the requests does not count.
 
-A holder that is cut off from the bucket but reaches its log servers still has 30 s instead of 5, since their lease confirms its ownership. The test measured 31 s, and 1 s on 0.5.0.
+The same test found that [log servers delayed the eviction](k810-log-servers-delay-eviction.md).
 
 **Cost.** None.
 

@@ -219,6 +219,14 @@ impl Disk {
         }
     }
 
+    /// Returns whether a sleep has ended the guest's writes, and a takeover would recover all of them.
+    pub(crate) fn is_closing_durably(&self) -> bool {
+        let state = self.state.lock();
+        state.phase == Phase::Closing
+            && !state.layers.has_unflushed_changes()
+            && self.durability.get_durable_generation() >= state.layers.generation
+    }
+
     /// Cuts a generation, and waits until the next checkpoint would include it. Returns its number.
     async fn commit_completed_writes(&self) -> Result<u64> {
         let generation = self.cut_generation(self.state.lock());

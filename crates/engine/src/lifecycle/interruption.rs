@@ -1,12 +1,26 @@
 //! Attachments that a takeover has interrupted. Their heads are released, but their holders may be about to re-attach.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
 use wakedisk_format::AttachmentId;
+use wakedisk_store::{Direction, SaturatingDuration, Store};
 
 use super::DiskManager;
 use crate::bucket::StoredHead;
+use crate::disk::Disk;
 use crate::error::{EngineError, Result};
+use crate::log::Log;
 use crate::protocol::head::find_interrupted_attachment;
 use crate::util::request_scope::check_request_scope;
+
+/// A holder that has nothing to lose waits at least this long for the bucket, and this many times its usual latency.
+const MIN_BUCKET_TIMEOUT: Duration = Duration::from_millis(300);
+const BUCKET_TIMEOUT_FACTOR: u32 = 3;
+
+fn is_throttled(store: &Store) -> bool {
+    [Direction::Read, Direction::Write].into_iter().any(|direction| store.get_throttle_factor(direction) > 1.0)
+}
 
 /// What an operation does about an interrupted attachment.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,15 +44,46 @@ impl InterruptionPolicy {
 }
 
 impl DiskManager {
-    /// Waits until this host has a log to which it can re-attach `attachment_id`, and returns whether uploads of its disk
-    /// are progressing. Fails unless the attachment is open here.
+    /// Waits until this host reaches the bucket and has a log to which it can re-attach `attachment_id`, and returns whether
+    /// uploads of its disk are progressing. Fails with [`EngineError::NotFound`] unless the attachment is open here, and with
+    /// [`EngineError::Fenced`] if its sleep lacks only the bucket, so that a takeover loses no write.
     pub async fn probe_attachment(&self, attachment_id: AttachmentId) -> Result<bool> {
         while let Some(disk) = self.get_open_disks().into_iter().find(|disk| disk.attachment_id() == attachment_id) {
-            if self.logs.wait_for_active().await.confirm_ownership().await {
-                return Ok(self.packs.pending_uploads.is_progressing(disk.id(), self.disk_services.store.health()));
+            let confirm_log = async {
+                let log = self.logs.wait_for_active().await;
+                log.confirm_ownership().await && self.confirm_bucket_access(&log).await
+            };
+            tokio::select! {
+                biased;
+                is_confirmed = confirm_log => if is_confirmed {
+                    return Ok(self.packs.pending_uploads.is_progressing(disk.id(), self.disk_services.store.health()));
+                },
+                () = self.wait_until_evictable(&disk) => return Err(EngineError::Fenced(format!(
+                    "attachment {attachment_id} has every write in its log, but this host does not reach the bucket"
+                ))),
             }
         }
         Err(EngineError::NotFound(format!("attachment {attachment_id} is not open on this host")))
+    }
+
+    /// Log servers renew the lease without the bucket, which a sleep needs. Returns false if `log` is sealed.
+    async fn confirm_bucket_access(&self, log: &Log) -> bool {
+        let store = &self.disk_services.store;
+        let has_failed = store.health().get_stall_cause().is_some() && !is_throttled(store);
+        !has_failed && !log.is_heartbeat_overdue() || log.confirm_active_descriptor(1).await
+    }
+
+    /// Returns once the bucket has had time to answer, and `disk` is going to sleep with all its writes in the log. The seal
+    /// would only add to the requests of a store that throttles.
+    async fn wait_until_evictable(&self, disk: &Disk) {
+        let store = &self.disk_services.store;
+        loop {
+            let latency = Duration::saturating_from_secs_f64(store.get_idle_latency());
+            sleep(MIN_BUCKET_TIMEOUT.max(latency.saturating_mul(BUCKET_TIMEOUT_FACTOR))).await;
+            if disk.is_closing_durably() && !is_throttled(store) {
+                return;
+            }
+        }
     }
 
     /// Applies `policy` to a released head.

@@ -143,8 +143,14 @@ impl Log {
         (self.environment.get_boot_time() <= heartbeats.run_end).then_some(heartbeats.run_start)
     }
 
+    /// Returns whether the latest successful heartbeat was sent over one and a half intervals ago.
+    pub fn is_heartbeat_overdue(&self) -> bool {
+        let sent_at = self.ownership.heartbeat_history.borrow().sent_at;
+        self.environment.get_boot_time() > sent_at + self.config.heartbeat_interval * 3 / 2
+    }
+
     /// Rule `ReadDescriptorWithoutLease`. Returns true if no takeover had begun before this call.
-    pub(super) async fn confirm_active_descriptor(&self, copy_count: usize) -> bool {
+    pub async fn confirm_active_descriptor(&self, copy_count: usize) -> bool {
         let read = self.descriptors.read_hedged_descriptor(Class::Commit, self.id, copy_count);
         let stored = self.sealed.run_until_cancelled(read).await;
         let is_active = matches!(stored, Some(Ok(stored)) if stored.descriptor.state == LogState::Active);

@@ -18,7 +18,8 @@ use crate::util::request_scope::{run_until_request_end, wait_for_request_end};
 
 /// How long a forced wake waits for the holder to report its writes, and at least for one that has answered.
 const HOLDER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The delay before each probe of a holder that a forced wake waits for. Most sleeps end before the first.
+/// The delay before the first probe of a holder that a forced wake waits for, and before each further one.
+const FIRST_PROBE_DELAY: Duration = Duration::from_millis(100);
 const PROGRESS_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A holder that has answered is given up once it has been silent, or has not reached its store, for this long.
 const UNCONFIRMED_HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,11 +63,13 @@ impl Recoverer {
         let started_at = self.environment.get_boot_time();
         let (idle_holders, mut confirmed_at) = (&self.recoveries.idle_holders, started_at);
         let mut uploaded_at = started_at.saturating_sub(idle_holders.get_idle_duration(attachment_id, started_at));
+        let mut delay = FIRST_PROBE_DELAY;
         loop {
-            sleep(PROGRESS_PROBE_DELAY).await;
+            sleep(std::mem::replace(&mut delay, PROGRESS_PROBE_DELAY)).await;
             let state = self.peers.probe_attachment(peer, attachment_id, UNCONFIRMED_HOLDER_TIMEOUT).await;
             let now = self.environment.get_boot_time();
             match state {
+                AttachmentState::Evictable => return,
                 AttachmentState::Absent if now >= started_at + HOLDER_REQUEST_TIMEOUT => return,
                 AttachmentState::Absent | AttachmentState::Unconfirmed => {}
                 AttachmentState::Open { is_uploading: false } => confirmed_at = now,

@@ -90,6 +90,8 @@ pub enum AttachmentState {
     Absent,
     /// The host has not answered, or has not reached its store.
     Unconfirmed,
+    /// The host does not reach its store, but has ended the guest's writes and has all of them in its log.
+    Evictable,
     /// The host has the attachment open, and can write to its store.
     Open {
         /// Whether uploads of the disk's packs are progressing. A host of release 0.5.0 never reports that.

@@ -204,6 +204,7 @@ impl Peers for PeerClients {
         match self.probe_either_scheme(peer, answer_timeout, send_probe).await.map_err(|error| error.kind) {
             Ok(is_uploading) => AttachmentState::Open { is_uploading },
             Err(ErrorKind::NotFound) => AttachmentState::Absent,
+            Err(ErrorKind::Fenced) => AttachmentState::Evictable,
             Err(ErrorKind::PeerRefused) => {
                 // A holder that can write re-attaches the disk meanwhile, so the caller's swap of the head conflicts.
                 tokio::time::sleep_until(deadline).await;

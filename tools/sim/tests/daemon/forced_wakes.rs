@@ -302,3 +302,19 @@ async fn repeated_wakes_with_a_short_timeout_evict_a_holder_whose_uploads_fail()
     }
     panic!("no wake has succeeded");
 }
+
+#[tokio::test(start_paused = true)]
+async fn forced_wake_waits_for_a_holder_without_the_store_only_if_it_has_unflushed_writes() {
+    for is_flushed in [false, true] {
+        let [holder, waker] = start_holder_with_write().await;
+        if is_flushed {
+            holder.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap().flush().await.unwrap();
+        }
+        holder.connection.set_interceptor(|_| Some(Fault::Refuse(StoreError::Unavailable("reset".to_owned()))));
+        let start_time = Instant::now();
+        force_wake(&waker).await;
+        // The clock is simulated.
+        assert_eq!(start_time.elapsed() < Duration::from_secs(5), is_flushed, "elapsed={:?}", start_time.elapsed());
+        assert_eq!(read_first_block(&waker).await == DATA, is_flushed);
+    }
+}

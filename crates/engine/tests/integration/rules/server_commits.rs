@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
+use wakedisk_engine::EngineError;
 use wakedisk_log_protocol::{Request, Response, StreamId};
 use wakedisk_test_support::{LogFault, LogServers, Method};
 
@@ -295,6 +296,23 @@ async fn reports_the_write_to_a_quiesced_disk_that_waits_for_the_bucket() {
     assert!(timeout(Duration::from_secs(20), scenario.write_blocks([1])).await.is_err());
     let stall_reason = scenario.disk.get_status().stall_reason;
     assert!(stall_reason.as_ref().is_some_and(|reason| reason.starts_with("writes wait")), "{stall_reason:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_without_the_bucket_confirms_no_attachment_and_offers_one_whose_writes_are_on_its_servers() {
+    let mut scenario = start_scenario().await;
+    scenario.image.write_blocks(&scenario.disk, [0]).await;
+    let (engine, attachment_id) = (scenario.holder.engine.clone(), scenario.disk.attachment_id());
+    assert_eq!(engine.probe_attachment(attachment_id).await, Ok(false));
+    scenario.holder.cut_off_store();
+    sleep_seconds(2).await;
+    assert!(timeout(Duration::from_secs(10), engine.probe_attachment(attachment_id)).await.is_err());
+    let (task_engine, name) = (engine.clone(), scenario.disk.name().clone());
+    drop(scenario.holder.process.run(async move { task_engine.sleep_disk(&name).await }));
+    let result = timeout(Duration::from_secs(1), engine.probe_attachment(attachment_id)).await;
+    assert!(matches!(result, Ok(Err(EngineError::Fenced(_)))), "result={result:?}");
+    let disk = start_forced_wake(&scenario.peer, "disk").await;
+    scenario.image.assert_equal(&disk).await;
 }
 
 #[tokio::test(start_paused = true)]
