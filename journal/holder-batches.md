@@ -33,10 +33,10 @@ Real engines in simulated time: four hosts with 800 wakes each, 256 at a time, a
 
 | | Accepted PUTs for each wake, with hedged copies | Last wake, s |
 |---|---|---|
-| Single entries | BEFORE_PUTS | BEFORE_TIME |
+| Single entries | 2.05 | 14.4 |
 | Batches | 1.18 | 7.9 |
 
-The limit is 7.1 s, or 6.1 with the store's burst allowance.
+One PUT for each wake would take 7.1 s at the limit.
 
 ## What remains
 

@@ -13,4 +13,4 @@ writes that only the bucket can take keeps its 5 s. The script measured 0.96 s, 
 **Cost.** The first probe is sent after 0.1 s instead of 0.5, so most forced wakes of a healthy holder send one more request to it.
 
 **Tests.** `holder_without_the_bucket_confirms_no_attachment_and_offers_one_whose_writes_are_on_its_servers` and
-`forced_wake_waits_for_a_holder_without_the_store_only_if_it_has_unflushed_writes`.
+`forced_wake_waits_for_a_holder_without_the_store_only_if_it_has_unflushed_writes`. Both were seen to fail without the fix.
