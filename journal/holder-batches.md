@@ -19,7 +19,7 @@ Only the last was built.
 | **A shared object that stands for the entries until they are written** | Chosen |
 
 A batch only defers the entry of a disk that stays awake, and then costs a little more in total: its own PUT and DELETE. A disk that sleeps within the minute saves the PUT and the DELETE
-of its entry. Outside the two or three minutes after a burst, the bucket is as 0.5.0 expects.
+of its entry. The entries take 3% of the PUT budget, so 800 need four minutes; one PUT at a time had exceeded a small budget. After that, the bucket is as 0.5.0 expects.
 
 - **When to batch.** Waiting for a PUT in flight would add a third of a round trip to each wake of a small burst. Eight unfinished PUTs stay single instead, and further entries collect for
   5 ms. A throttled store holds hosts at so few requests that this would rarely batch, so there the limit is one PUT, and the delay up to 200 ms.

@@ -306,6 +306,7 @@ impl Engine {
         supervisor.spawn_service("writeback", run_writeback(writeback_services, disks.clone()));
         let holder_sweep = HolderSweep {
             host_name: config.host_name.clone(),
+            put_budget: config.put_budget,
             environment: environment.clone(),
             heads: heads.clone(),
             index: index.clone(),

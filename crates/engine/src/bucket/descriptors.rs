@@ -25,8 +25,6 @@ use crate::util::reread::read_until_confirmed;
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
 
-/// A batch of holders' entries relies on a listing of the logs that is at most this old.
-const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
 const MAX_LISTING_COPY_COUNT: usize = 3;
 
 const LOG_SERVER_MARKER_KEY: &str = "cluster/log-servers";
@@ -307,10 +305,10 @@ impl DescriptorStore {
         self.last_listing.lock().is_none_or(|(_, are_read)| are_read)
     }
 
-    /// Like [`Self::are_holder_batches_read`], for a listing that began at most [`MAX_LISTING_AGE`] before this call.
-    pub async fn confirm_holder_batches_are_read(&self, class: Class) -> bool {
+    /// Like [`Self::are_holder_batches_read`], for a listing that began at most `max_age` before this call.
+    pub async fn confirm_holder_batches_are_read(&self, class: Class, max_age: Duration) -> bool {
         let (called_at, _guard) = (Instant::now(), self.listing_lock.lock().await);
-        if self.last_listing.lock().is_none_or(|(time, _)| time + MAX_LISTING_AGE < called_at) {
+        if self.last_listing.lock().is_none_or(|(time, _)| time + max_age < called_at) {
             let copy_count = self.hedges.choose_copy_count(class, 0).min(MAX_LISTING_COPY_COUNT);
             race_copies(copy_count, || self.list_logs(class)).await;
         }

@@ -21,6 +21,8 @@ const MAX_BATCH_SIZE: usize = 128;
 const MIN_COLLECTION_DELAY: Duration = Duration::from_millis(5);
 /// The same while it throttles, which is reached at a throttle factor of 1.2.
 const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(200);
+/// A batch relies on a listing of the logs that is at most this old.
+const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
 
 /// The PUT of an entry, which proceeds while nothing awaits it.
 pub(crate) type EntryWrite = Shared<BoxFuture<'static, ()>>;
@@ -137,7 +139,7 @@ impl HolderBatcher {
         let body = encode_object(&key.format(), &HolderBatch { disk_names: disk_names.clone() });
         let write_batch = write_object(key.format(), body, true);
         // Rule `BatchOnlyWithoutOlderHosts`.
-        if !futures::join!(write_batch, self.descriptors.confirm_holder_batches_are_read(class)).1 {
+        if !futures::join!(write_batch, self.descriptors.confirm_holder_batches_are_read(class, MAX_LISTING_AGE)).1 {
             join_all(disk_names.iter().map(write_entry)).await;
         }
         self.written_batches.lock().push(WrittenBatch { key, disk_names, written_at: Instant::now() });

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -21,8 +22,10 @@ const RETIREMENT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(600);
 /// A batch is replaced by its entries at this age. The disks that have slept by then need none.
 const EXPANSION_DELAY: Duration = Duration::from_secs(60);
-/// The batches that are expanded between two checks for an older host.
+/// Bounds the entries that are chosen long before their PUT.
 const BATCHES_PER_EXPANSION: usize = 8;
+/// Expansions take `put_budget` divided by this.
+const EXPANSION_BUDGET_DIVISOR: u32 = 32;
 /// By then, this host's previous process is recovered, and its disks are resumed.
 const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
@@ -30,6 +33,7 @@ const CONCURRENT_HEAD_READS: usize = 32;
 
 pub(crate) struct HolderSweep {
     pub host_name: String,
+    pub put_budget: usize,
     pub environment: Arc<dyn Environment>,
     pub heads: Arc<HeadStore>,
     pub index: Arc<HeadIndex>,
@@ -52,21 +56,31 @@ impl HolderSweep {
         entry.log_id == log_id && self.disks.get(&entry.disk_name).is_some()
     }
 
-    /// Does not wait for [`EXPANSION_DELAY`] once a host has started that does not read batches.
+    /// Does not wait once a host has started that does not read batches.
     async fn expand_own_batches(&self, kept_entries: &Mutex<Vec<RetiredEntry>>) {
         let writer = &self.heads.index_writer;
+        let may_wait = || self.descriptors.confirm_holder_batches_are_read(Class::Control, RETIREMENT_INTERVAL / 2);
+        let admit_write = || async {
+            if !may_wait().await {
+                return Class::Control;
+            }
+            sleep(Duration::from_secs(1) * EXPANSION_BUDGET_DIVISOR / self.put_budget.max(1).saturating_as()).await;
+            Class::Gc
+        };
         loop {
             sleep(RETIREMENT_INTERVAL).await;
             while writer.has_holder_batches() {
-                let is_urgent = !self.descriptors.confirm_holder_batches_are_read(Class::Control).await;
-                let (min_age, max_count) =
-                    if is_urgent { (Duration::ZERO, usize::MAX) } else { (EXPANSION_DELAY, BATCHES_PER_EXPANSION) };
+                let (min_age, max_count) = if may_wait().await {
+                    (EXPANSION_DELAY, BATCHES_PER_EXPANSION)
+                } else {
+                    (Duration::ZERO, usize::MAX)
+                };
                 let log_id = self.logs.wait_for_active().await.id;
                 let batches = writer.take_due_batches(min_age, max_count, |entry| self.is_open(entry, log_id));
                 if batches.is_empty() {
                     break;
                 }
-                let retired_entries = self.index.expand_own_batches(batches, is_urgent).await;
+                let retired_entries = self.index.expand_own_batches(batches, &admit_write).await;
                 kept_entries.lock().extend(retired_entries);
             }
         }

@@ -46,7 +46,7 @@ async fn lists_only_the_references_and_packs_from_the_wake_of_a_fork_to_its_coll
     host.delete_disk("fork").await;
     sleep_seconds(900).await;
     let is_disk_key = |key: &str| {
-        !["gc/queue/", "gc/purged/", "logs/", "hosts/", "probes/", "cluster/", "held/"]
+        !["gc/queue/", "gc/purged/", "logs/", "hosts/", "probes/", "cluster/", "held/", "held-batches/"]
             .iter()
             .any(|prefix| key.starts_with(prefix))
     };

@@ -174,7 +174,8 @@ async fn reattachment_after_a_recovery_reads_the_head_once() {
     let mut image = create_flushed_disk(&host, "disk").await;
     let disk = host.wake_disk("disk").await;
     host.process.pause();
-    sleep_seconds(60).await;
+    // The sweep of the index reads the head too, a minute after the start.
+    sleep_seconds(30).await;
     assert_eq!(recoverer.get_metric("recoveries"), 1.0);
     let requests = host.record_requests();
     host.process.resume();

@@ -107,8 +107,9 @@ impl PeerClients {
     ) -> Result<T, ApiError> {
         let start = Instant::now();
         let result = send_probe(self.get_client(peer)?).await;
-        if result.as_ref().is_err_and(|error| error.reason.is_none() && error.kind != ErrorKind::NotFound)
-            && start.elapsed() < timeout.min(SCHEME_CHECK_TIMEOUT)
+        if result.as_ref().is_err_and(|error| {
+            error.reason.is_none() && !matches!(error.kind, ErrorKind::NotFound | ErrorKind::Fenced)
+        }) && start.elapsed() < timeout.min(SCHEME_CHECK_TIMEOUT)
             && let Some(api_url) = self.find_url_after_tls_change(&peer.api_url).await
             && let Ok(client) = self.get_client(&Peer { api_url, ..*peer })
         {

@@ -307,6 +307,8 @@ async fn repeated_wakes_with_a_short_timeout_evict_a_holder_whose_uploads_fail()
 async fn forced_wake_waits_for_a_holder_without_the_store_only_if_it_has_unflushed_writes() {
     for is_flushed in [false, true] {
         let [holder, waker] = start_holder_with_write().await;
+        // The holder needs the store for the first request of each peer.
+        sleep(Duration::from_secs(5)).await;
         if is_flushed {
             holder.daemon.engine.get_open_disk(&"disk".parse().unwrap()).unwrap().flush().await.unwrap();
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::future::{join_all, ready};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use wakedisk_format::keys::{HOLDER_BATCHES_PREFIX, HolderBatchKey, HolderEntry};
 use wakedisk_format::{Holder, HolderBatch, LogId, decode_object};
@@ -86,11 +86,13 @@ impl HeadIndex {
         Ok(batches.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
-    async fn write_entries(&self, class: Class, entries: Vec<HolderEntry>, concurrency: usize) {
-        let write_entry = |entry: HolderEntry| async move {
+    /// Each PUT waits for `admit_write`, which returns its class.
+    async fn write_entries<F: Future<Output = Class>>(&self, entries: Vec<HolderEntry>, admit_write: &impl Fn() -> F) {
+        let write_entry = |(entry, class): (HolderEntry, Class)| async move {
             self.heads.index_writer.write_object(class.into(), &entry.format_key(), false).await;
         };
-        stream::iter(entries).for_each_concurrent(concurrency, write_entry).await;
+        let admitted = stream::iter(entries).then(|entry| admit_write().map(|class| (entry, class)));
+        admitted.for_each_concurrent(CONCURRENT_REQUEST_COUNT, write_entry).await;
     }
 
     async fn try_remove_batch(&self, key: &HolderBatchKey, preconditions: &[Precondition]) -> bool {
@@ -100,11 +102,14 @@ impl HeadIndex {
     }
 
     /// Replaces `batches` of this process by the entries that a head may need, and returns those of them that are retired.
-    /// Sends one PUT at a time unless `is_urgent`. Rule `ExpandBeforeRemoval`.
-    pub async fn expand_own_batches(&self, batches: Vec<DueBatch>, is_urgent: bool) -> Vec<RetiredEntry> {
-        let (class, concurrency) = if is_urgent { (Class::Control, CONCURRENT_REQUEST_COUNT) } else { (Class::Gc, 1) };
+    /// Each PUT waits for `admit_write`, which returns its class. Rule `ExpandBeforeRemoval`.
+    pub async fn expand_own_batches<F: Future<Output = Class>>(
+        &self,
+        batches: Vec<DueBatch>,
+        admit_write: &impl Fn() -> F,
+    ) -> Vec<RetiredEntry> {
         let used_entries = batches.iter().flat_map(|batch| &batch.used_entries).map(|(entry, _)| entry.clone());
-        self.write_entries(class, used_entries.collect(), concurrency).await;
+        self.write_entries(used_entries.collect(), admit_write).await;
         let remove_batch = |DueBatch { key, retired_entries, .. }: DueBatch| async move {
             let disk_keys = retired_entries.iter().flat_map(|retired| &retired.disk_keys);
             let preconditions =
@@ -113,7 +118,7 @@ impl HeadIndex {
                 return Vec::new();
             }
             let entries = retired_entries.iter().map(|retired| retired.entry.clone()).collect();
-            self.write_entries(class, entries, concurrency).await;
+            self.write_entries(entries, admit_write).await;
             // After another failure, the batch stays until its log is recovered.
             self.try_remove_batch(&key, &[]).await;
             retired_entries
@@ -148,7 +153,7 @@ impl HeadIndex {
                 match self.read_batch(requester, &key).await {
                     Ok(entries) => {
                         let needed = join_all(entries.into_iter().map(select_entry)).await.into_iter().flatten();
-                        self.write_entries(Class::Gc, needed.collect(), CONCURRENT_REMOVAL_COUNT).await;
+                        self.write_entries(needed.collect(), &|| ready(Class::Gc)).await;
                         self.try_remove_batch(&key, &[Precondition::require_recovered_log(log_id)]).await;
                     }
                     Err(error) => tracing::warn!(%error, "run `fsck --repair-index`, and then delete this batch"),
