@@ -9,9 +9,12 @@ const SOURCE_PATHS: &[&str] = &[
     "../../crates/engine/src/util/name_locks.rs",
     "../../crates/export/src/budget.rs",
     "../../crates/export/src/transmission_lock.rs",
+    "../../crates/store/src/admission.rs",
+    "../../crates/store/src/class.rs",
     "../../crates/store/src/request_window.rs",
     "../../crates/store/src/scheduler.rs",
     "../../crates/store/src/throttle.rs",
+    "../../crates/store/src/waiter_queue.rs",
 ];
 
 const REPLACEMENTS: &[(&str, &str)] = &[

@@ -1,51 +1,73 @@
-//! Limits the requests in flight of a class that a user waits for, while the store throttles. See `journal/bursts.md`.
+//! The limit on one class's requests in flight while the store throttles. See `journal/admission.md`.
 //!
-//! A burst of wakes, sleeps or takeovers has hundreds of requests on each host. Their backoff alone leaves most requests
-//! refused, which includes the heartbeats and checkpoints of every host that shares the store.
-
-use std::time::Duration;
+//! A store refuses all requests alike, and hosts share nothing but the fraction that it refuses. That fraction therefore
+//! carries the priority: each [`Rank`] has windows that are stable at a fraction at which those of lower ranks shrink.
 
 use az::SaturatingAs;
-use tokio::time::Instant;
 
-/// A store that refuses a fixed fraction of the requests, whatever their rate, holds the window at this size.
-const MIN_SIZE: f64 = 8.0;
-/// The window exists once this fraction of the recent responses were 503, so sporadic ones limit nothing.
-const MIN_THROTTLED_FRACTION: f64 = 0.15;
-/// A 503 subtracts 1, and any other response adds this plus `1 / size`. The size is thus stable while 5 to 15% of the
-/// requests are refused, and a host with a smaller window tolerates more, so hosts converge on equal windows.
-pub(crate) const CONTROL_INCREASE: f64 = 0.05;
-/// Stable at 17 to 25%. That shrinks the control windows of all hosts, which leaves their share to those that recover.
-pub(crate) const RECOVERY_INCREASE: f64 = 0.2;
-/// The window ends this long after the last 503.
-const RETENTION: Duration = Duration::from_secs(2);
+/// A window of this size grows twice as fast as a large one. A host with a smaller window thus tolerates more refusals,
+/// and hosts converge on equal windows.
+const FAIRNESS_SIZE: f64 = 8.0;
 
-#[derive(Default)]
-pub(crate) struct RequestWindow {
-    /// With the time of the last 503.
-    size: Option<(f64, Instant)>,
+/// The order in which classes get a store that throttles, lowest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    Background,
+    Foreground,
+    Recovery,
+    /// The uploads that running guests wait for. Their rate is that of the guests' writes, so they come before recovery.
+    Writeback,
 }
 
+struct Parameters {
+    /// The window starts, and drops to the requests in flight, when more than this fraction of recent responses are 503.
+    overload_fraction: f64,
+    /// A 503 subtracts 1, and any other response adds at least this.
+    increase: f64,
+    /// A store that refuses a fixed fraction of the requests, whatever their rate, holds the window at this size.
+    min_size: f64,
+}
+
+impl Rank {
+    fn get_parameters(self) -> Parameters {
+        let (overload_fraction, increase, min_size) = match self {
+            // Stable at 2 to 5% of 503s.
+            Self::Background => (0.10, 0.02, 2.0),
+            // 6 to 12%.
+            Self::Foreground => (0.15, 0.06, 4.0),
+            // 15 to 26%.
+            Self::Recovery => (0.25, 0.18, 8.0),
+            // 29 to 40%.
+            Self::Writeback => (0.40, 0.40, 16.0),
+        };
+        Parameters { overload_fraction, increase, min_size }
+    }
+}
+
+/// `None` limits nothing.
+#[derive(Default)]
+pub(crate) struct RequestWindow(Option<f64>);
+
 impl RequestWindow {
-    fn get_current_size(&self) -> Option<(f64, Instant)> {
-        self.size.filter(|(_, throttled_at)| throttled_at.elapsed() < RETENTION)
-    }
-
     /// Returns the most requests that may be in flight.
-    pub fn get_limit(&self) -> usize {
-        self.get_current_size().map_or(usize::MAX, |(size, _)| size.saturating_as())
+    pub fn get_limit(&self, rank: Rank) -> usize {
+        self.0.map_or(usize::MAX, |size| size.max(rank.get_parameters().min_size).saturating_as())
     }
 
-    /// `increase` is [`CONTROL_INCREASE`] or [`RECOVERY_INCREASE`].
-    pub fn record_success(&mut self, increase: f64) {
-        self.size = self.get_current_size().map(|(size, time)| (size + increase + size.recip(), time));
+    pub fn is_limited(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn record_success(&mut self, rank: Rank) {
+        if let Some(size) = &mut self.0 {
+            *size += rank.get_parameters().increase * (1.0 + 2.0 * FAIRNESS_SIZE / (FAIRNESS_SIZE + *size));
+        }
     }
 
     /// `running_count` requests of the class are in flight, and `throttled_fraction` of the recent responses were 503.
-    pub fn record_refusal(&mut self, running_count: usize, throttled_fraction: f64) {
-        let is_overloaded = throttled_fraction > MIN_THROTTLED_FRACTION;
-        let limits = [self.get_current_size().map(|(size, _)| size), is_overloaded.then_some(running_count as f64)];
-        let size = limits.into_iter().flatten().reduce(f64::min);
-        self.size = size.map(|size| ((size - 1.0).max(MIN_SIZE), Instant::now()));
+    pub fn record_refusal(&mut self, rank: Rank, running_count: usize, throttled_fraction: f64) {
+        let Parameters { overload_fraction, min_size, .. } = rank.get_parameters();
+        let limits = [self.0, (throttled_fraction > overload_fraction).then_some(running_count as f64)];
+        self.0 = limits.into_iter().flatten().reduce(f64::min).map(|size| (size - 1.0).max(min_size));
     }
 }

@@ -85,11 +85,6 @@ impl Throttle {
         self.lasting_factor * if self.is_congested() { self.transient_factor } else { self.transient_factor.sqrt() }
     }
 
-    /// Returns the fraction of 503s among about the last 50 responses.
-    pub fn get_throttled_fraction(&self) -> f64 {
-        self.sustained_throttled_fraction
-    }
-
     fn is_congested(&self) -> bool {
         self.sustained_throttled_fraction > MIN_CONGESTED_FRACTION
     }

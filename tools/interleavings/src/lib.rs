@@ -11,12 +11,24 @@ mod name_locks;
 mod scheduler;
 mod transmission_lock;
 
+mod admission {
+    include!(concat!(env!("OUT_DIR"), "/admission.rs"));
+}
+
+mod class {
+    include!(concat!(env!("OUT_DIR"), "/class.rs"));
+}
+
 mod request_window {
     include!(concat!(env!("OUT_DIR"), "/request_window.rs"));
 }
 
 mod throttle {
     include!(concat!(env!("OUT_DIR"), "/throttle.rs"));
+}
+
+mod waiter_queue {
+    include!(concat!(env!("OUT_DIR"), "/waiter_queue.rs"));
 }
 
 mod error {

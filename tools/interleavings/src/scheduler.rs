@@ -9,7 +9,7 @@ fn neither_loses_nor_duplicates_a_permit_when_waiters_are_cancelled() {
         scheduler.queues[class as usize].lock().running_count = initial_count;
         crate::run_threads(3, async |index| {
             let acquire_permit =
-                || scheduler.acquire_permit(Requester { class, owner: index as u128 % 2 }, Direction::Read);
+                || scheduler.acquire_permit(Requester { class, owner: index as u128 % 2 }, Direction::Read, "key");
             drop(crate::run_with_timeout(Duration::ZERO, acquire_permit()).await);
             let _permit = acquire_permit().await;
             assert_eq!(holder.lock().replace(index), None);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use wakedisk_format::{DiskKey, Head, LogDescriptor, LogId, LogState, decode_object, keys};
-use wakedisk_store::{Class, ETag, Object, Store};
+use wakedisk_store::{Class, ETag, Object, Requester, Store};
 
 use super::StoredHead;
 use crate::protocol::head::{get_responsible_holder, is_held_by};
@@ -120,8 +120,9 @@ impl Precondition {
             false => swaps.get_validation_time() + VALIDATION_TTL / 2 >= now,
         };
         let wait_for_swap = async { Some(self.swaps.clone()?.wait_for(is_recent).await.ok()?.get_validation_time()) };
-        // The caller holds a permit of the DELETE's class, which a read in `Class::Gc` could wait for.
-        let read = store.get(Class::Control.into(), &self.key, None);
+        // The caller holds a permit of the DELETE's class, which a read in `Class::Gc` could wait for. With an owner of
+        // its own, the read does not expire behind a backlog of operations.
+        let read = store.get(Requester { class: Class::Control, owner: 1 }, &self.key, None);
         tokio::select! {
             biased;
             Some(time) = wait_for_swap => Some(time),

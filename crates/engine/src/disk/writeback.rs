@@ -71,6 +71,7 @@ async fn run_uploads(services: &WritebackServices, open_disks: &OpenDisks) {
         expire_record_windows(services, &disks);
         disks.iter().for_each(|disk| disk.start_overdue_upload(TICK));
         disks.iter().for_each(|disk| disk.trim_journal());
+        services.store.set_checkpoints_urgent(are_checkpoints_urgent(services, &disks));
         relieve_memory_pressure(services, &disks, is_write_limited);
     }
 }
@@ -86,6 +87,13 @@ fn should_postpone_checkpoints(services: &WritebackServices, log: &Log, is_write
     // The bucket's log has its own response to throttling, since a longer one also defers the deletion of its slots.
     (services.store.is_recovery_waiting() || is_write_limited && !member_indices.is_empty())
         && member_indices.iter().all(has_room)
+}
+
+/// Returns whether guests would soon wait for memory or for room in the log.
+fn are_checkpoints_urgent(services: &WritebackServices, disks: &[Arc<Disk>]) -> bool {
+    services.memory.get_excess_bytes() > 0
+        || disks.iter().any(|disk| disk.is_near_memory_limit())
+        || services.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 2 * services.config.log_size_target)
 }
 
 /// Bounds the memory of the windows, and how far apart in the log the records lie that a takeover decodes together.

@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use wakedisk_cache::Cache;
+use wakedisk_format::keys::format_pack_key;
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Location};
 use wakedisk_store::{Class, Direction, Environment, Requester, Store};
 
@@ -298,7 +299,8 @@ impl Plan {
         // The response and its frames are both in memory only while a thread decodes them.
         let memory_size = planned.decoded_size.max(bytes.end - bytes.start);
         let acquire_window = |is_demanded| prefetcher.window.acquire_permit(bytes.end - bytes.start, is_demanded);
-        let acquire_request = |class| store.acquire_permit(Requester { class, owner }, Direction::Read);
+        let key = format_pack_key(planned.range.get_pack());
+        let acquire_request = |class| store.acquire_permit(Requester { class, owner }, Direction::Read, &key);
         let wait_for_capacity = async {
             let memory = {
                 let _turn = turn.lock().await;

@@ -68,10 +68,11 @@ impl Store {
             let (body, condition, byte_count) = (body.clone(), condition.clone(), body.len() as u64);
             self.environment.spawn(async move {
                 let (priority, owner) = (Priority::for_class(requester.class), requester.owner);
-                let window_admission = store.scheduler.enter_window(requester, Direction::Write, false).await;
+                let window_permit =
+                    store.scheduler.get_admission(Direction::Write).enter_window(requester, &key, false).await;
                 let _upload = store.uploads.acquire_permit(priority, owner, byte_count).await;
                 let _permit =
-                    store.scheduler.acquire_permit_in_window(requester, Direction::Write, window_admission).await;
+                    store.scheduler.acquire_permit_in_window(requester, Direction::Write, window_permit).await;
                 if !sender.is_closed() {
                     let operation = store.health.start_operation(requester, Method::Put, &key);
                     let request = store.backend.put(&key, vec![body], condition);
