@@ -72,6 +72,8 @@ pub(super) struct Layers {
     pub logged_bytes: u64,
     /// What the running checkpoint or spill is writing.
     frozen: Option<Arc<Layer>>,
+    /// When the last checkpoint or spill began.
+    pub frozen_at: Option<Instant>,
     spill: Option<Spill>,
     /// Never set together with `spill`.
     pub interim: Option<Interim>,
@@ -335,6 +337,7 @@ impl Layers {
 
     fn freeze_layer(&mut self, layer: Layer) -> Arc<Layer> {
         assert!(self.frozen.is_none(), "a checkpoint or a spill is already running");
+        self.frozen_at = Some(Instant::now());
         self.frozen.insert(Arc::new(layer)).clone()
     }
 

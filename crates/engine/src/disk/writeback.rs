@@ -32,13 +32,14 @@ const RECORD_WINDOW_DIVISOR: u64 = 8;
 /// The checkpoints that release a retired group take up to this many ticks. All at once would delay every flush.
 const MAX_RETIREMENT_TICK_COUNT: usize = 50;
 const MIN_RETIREMENT_BATCH_SIZE: usize = 8;
-
 /// Checkpoints are not postponed once a member of the log's group has used more of its capacity.
 const MAX_SERVER_USED_FRACTION: f64 = 0.8;
-/// While the store is short of writes, no further upload starts for memory once this many checkpoints are running, and hold the limit of
-/// written data divided by `FROZEN_BYTES_DIVISOR`. A checkpoint that queues frees only what it began with.
+/// While the store is short of writes, no further upload starts for memory once this many checkpoints are running, and
+/// hold the limit of written data divided by `FROZEN_BYTES_DIVISOR`. One that queues frees only what it began with.
 const MIN_RUNNING_CHECKPOINT_COUNT: usize = 16;
 const FROZEN_BYTES_DIVISOR: u64 = 8;
+/// Older checkpoints do not count towards that, or a partition that refuses some disks' packs would stall all disks.
+const MAX_COUNTED_CHECKPOINT_AGE: Duration = Duration::from_secs(3);
 
 /// The components that [`run_writeback`] uses.
 pub(crate) struct WritebackServices {
@@ -59,6 +60,7 @@ async fn run_uploads(services: &WritebackServices, open_disks: &OpenDisks) {
         record_bytes: RateMeter::new(Duration::from_secs(3), 0),
         block_bytes: RateMeter::new(Duration::from_secs(3), 0),
         schedule: CheckpointSchedule::default(),
+        previous_interval: Duration::ZERO,
         postponement: Postponement::default(),
     };
     let mut detector = WriteShortageDetector::new();
@@ -108,6 +110,8 @@ struct CheckpointPacer {
     record_bytes: RateMeter,
     block_bytes: RateMeter,
     schedule: CheckpointSchedule,
+    /// That of the previous tick, without `postponement`.
+    previous_interval: Duration,
     postponement: Postponement,
 }
 
@@ -141,10 +145,15 @@ impl CheckpointPacer {
         // A server reads any ranges, so quiet disks may stay in its log for as long as that has room. A takeover then
         // decodes as much as with equal intervals. See `journal/checkpoint-bill.md`.
         let has_servers = log.as_ref().is_some_and(|log| log.count_server_groups() > 0);
-        let interval = match has_servers && exceeds_put_share(config, disk_count, equal_interval) {
-            true => choose_checkpoint_interval(config, disk_count, stored_rate, throttle_factor).max(equal_interval),
+        let long_interval = choose_checkpoint_interval(config, disk_count, stored_rate, throttle_factor);
+        let interval = match has_servers {
+            true if exceeds_put_share(config, disk_count, equal_interval) => long_interval,
+            // A sudden return to equal intervals would make hundreds of quiet disks due at once.
+            true => long_interval.min(self.previous_interval.saturating_sub(TICK)),
             false => equal_interval,
         };
+        let interval = interval.max(equal_interval);
+        self.previous_interval = interval;
         let should_yield = log.is_some_and(|log| should_postpone_checkpoints(services, &log, is_write_limited));
         let max_postponement = compute_max_log_span(config, stored_rate).saturating_sub(interval);
         if self.postponement.advance_time(TICK, should_yield, max_postponement) {
@@ -195,8 +204,13 @@ fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>], is
         let age = since.map_or(services.config.checkpoint_interval, |(since, _)| since.elapsed());
         Reverse((compute_urgency(*releasable_bytes, age), *releasable_bytes))
     });
-    let frozen_sizes =
-        disks.iter().filter(|_| is_limited).filter_map(|disk| disk.state.lock().layers.get_frozen_bytes());
+    let get_frozen_bytes = |disk: &Arc<Disk>| {
+        let layers = &disk.state.lock().layers;
+        layers
+            .get_frozen_bytes()
+            .filter(|_| layers.frozen_at.is_some_and(|time| time.elapsed() < MAX_COUNTED_CHECKPOINT_AGE))
+    };
+    let frozen_sizes = disks.iter().filter(|_| is_limited).filter_map(get_frozen_bytes);
     let (mut running_count, mut frozen_bytes) = frozen_sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
     let max_frozen_bytes =
         if is_limited { services.memory.get_target_limit() / FROZEN_BYTES_DIVISOR } else { u64::MAX };

@@ -318,3 +318,25 @@ impl Layer {
         }
     }
 }
+
+#[test]
+fn frame_replaces_only_the_blocks_that_are_unchanged_since_its_compression_began() {
+    let (mut layer, create_block) = (Layer::default(), |value| Bytes::from(vec![value; BLOCK_SIZE]));
+    (0..4).for_each(|block| layer.write_block(block, create_block(block.strict_as::<u8>() + 1)));
+    let ((chunk, source), mut raw) = (layer.list_memory_chunks().remove(0), Vec::new());
+    source.concatenate_blocks(&mut raw);
+    let payload = CompressedPayload::compress(wakedisk_format::Codec::Zstd, &raw, Bytes::copy_from_slice);
+    layer.write_block(1, create_block(9));
+    layer.write_zeroes(2..3);
+    layer.replace_blocks(chunk, &source, payload);
+    assert_eq!(layer.get_memory_bytes(), BLOCK_SIZE as u64);
+
+    // A failed checkpoint applies the layer to an older one.
+    let mut older = Layer::default();
+    (0..5).for_each(|block| older.write_block(block, create_block(7)));
+    older.apply_layer(layer);
+    older.list_memory_chunks()[0].1.concatenate_blocks(&mut raw);
+    assert!(raw == [1, 9, 4, 7].map(create_block).concat());
+    older.write_zeroes(0..4);
+    assert_eq!((older.get_compressed_bytes(), older.frame_count), (0, 0));
+}

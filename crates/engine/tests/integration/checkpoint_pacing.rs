@@ -122,6 +122,35 @@ async fn busy_disks_on_log_servers_get_more_checkpoints_than_quiet_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn return_to_equal_intervals_causes_no_burst_of_checkpoints() {
+    let configure = |config: &mut EngineConfig| (config.put_budget, config.log_size_target) = (20, 4 << 20);
+    let (_cluster, host) = start_host_with_servers(LogServerOptions::default(), configure).await;
+    let start_guest = async |index: u64| {
+        let disk = host.create_awake_disk(&format!("disk-{index}")).await;
+        let (flush_size, delay_ms) = if index == 0 { (128 << 10, 50) } else { (4096, 1000 + index) };
+        let guest = tokio::spawn(async move {
+            for value in (1..=u8::MAX).cycle() {
+                disk.write(0, vec![value; flush_size].into()).await.unwrap();
+                disk.flush().await.unwrap();
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+        });
+        guest.abort_handle()
+    };
+    let guests = join_all((0..100).map(start_guest)).await;
+    sleep_seconds(60).await;
+    let mut checkpoint_counts = Vec::new();
+    // Without the busy guest, equal intervals fit the budget.
+    guests[0].abort();
+    for _ in 0..40 {
+        let previous_count = host.get_metric("checkpoints");
+        sleep_seconds(1).await;
+        checkpoint_counts.push(host.get_metric("checkpoints") - previous_count);
+    }
+    assert!(checkpoint_counts.iter().all(|count| *count <= 20.0), "checkpoint_counts={checkpoint_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_stays_within_the_limit_of_its_servers() {
     let options = LogServerOptions { max_log_bytes: 4 << 20, ..LogServerOptions::default() };
     let (_cluster, host) = start_host_with_servers(options, |_| {}).await;

@@ -10,7 +10,9 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::sleep;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig};
-use wakedisk_test_support::{LogServerOptions, LogServers, Method};
+use wakedisk_format::keys;
+use wakedisk_store::StoreError;
+use wakedisk_test_support::{Fault, LogServerOptions, LogServers, Method};
 
 use crate::fixture::{BLOCK_BYTES, Cluster, Host, Image, sleep_seconds};
 use crate::loaded_fleet::{Conditions, LoadedFleet};
@@ -98,6 +100,20 @@ async fn incompressible_writes_recover_from_full_memory_on_a_store_that_carried_
         writes_per_checkpoint[1] > 0.8 * writes_per_checkpoint[0],
         "writes_per_checkpoint={writes_per_checkpoint:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_whose_packs_are_refused_do_not_stall_the_others() {
+    let busy = BusyHost::start(200, BLOCK_SIZE, 6 << 20).await;
+    let [previous_write_count, ..] = busy.measure_counts(None, 10).await;
+    let disks = busy.host.engine.get_open_disks();
+    let prefixes = Vec::from_iter(disks.iter().step_by(4).map(|disk| keys::format_packs_prefix(disk.id())));
+    busy.host.connection.set_interceptor(move |request| {
+        prefixes.iter().any(|prefix| request.key.starts_with(prefix)).then_some(Fault::Refuse(StoreError::Throttled))
+    });
+    busy.measure_counts(None, 20).await;
+    let [write_count, ..] = busy.measure_counts(None, 10).await;
+    assert!(write_count > 0.4 * previous_write_count, "write_count={write_count} previously={previous_write_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -192,3 +192,24 @@ async fn cache_of_an_encrypted_disk_survives_a_restart_and_a_rotation() {
     image.assert_equal(&disk).await;
     assert!(host.get_metric("cache_corruptions") > 0.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn frames_that_were_compressed_in_memory_are_encrypted_in_their_pack() {
+    let cluster = super::create_cluster();
+    let host = cluster.start_configured_host(|config| config.memory_limit = 4 << 20).await;
+    let mut disks = Vec::new();
+    for name in ["first", "second", "third", "fourth"] {
+        disks.push((host.wake_tenant_disk(name).await, Image::default()));
+    }
+    for first_block in (0..192).step_by(16) {
+        for (disk, image) in &mut disks {
+            super::flush_blocks(image, disk, first_block..first_block + 16).await;
+        }
+    }
+    assert!(host.get_metric("memory_compressed_bytes") > 0.0);
+    for (disk, image) in &disks {
+        host.sleep_disk(disk.name().as_str()).await;
+        // A reader refuses a frame of a tenant's disk that is not encrypted.
+        cluster.assert_content(disk.name().as_str(), image).await;
+    }
+}
