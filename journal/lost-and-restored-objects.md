@@ -31,16 +31,39 @@ A shortcut that is left over skips a restored live disk. Verifying it by a walk 
 exist to avoid. So the ancestor names the tombstone that skips to it. A restore resets that field, and so does a swap by 0.5.0; GC then walks the
 parents once, and writes it again. `usage` and `fsck` delete nothing, and follow any shortcut.
 
-## The check before a creation
+## The check beside a creation
 
-Reading the index beside the reservation's PUT would have kept a fork at four round trips. But the reservation then has the lost key already. It
-cannot be deleted safely, because a late DELETE would hit the restored head. A crash or a competing request cancels it like any other, which frees the
-name and removes the entry: the loss is forgotten. So the reads come first. A reused name gains from them, since it sends no PUT that must fail.
+The first fix read the indexes before the reservation's PUT, because a reservation at a lost key cannot be deleted safely: a late DELETE would hit the restored head. A crash or a
+competing request would also cancel it like any other, and the loss would be forgotten. That made a fork five round trips, and a start 427 ms instead of 365.
+
+| Option for the round trip | Verdict |
+|---|---|
+| The pin beside the reservation | After a crash a pin can lack its head, and only the absence of objects would justify its release |
+| The same with a pending pin, which is swapped beside the confirmation | Safe, but one more PUT, and `create` stays slower |
+| A standing pin of the host on a busy snapshot | Needs a clock or the same confirmation, and cold forks stay slower |
+| One GET instead of three | Keeps the round trip |
+| **The reservation beside the reads. Entries have their head's id, and a reservation with another head's entry counts as damaged** | No PUT. The loss is in the stored state, so no crash forgets it |
+
+My first draft checked the entries only where a reservation is cancelled or a name is looked up. But a takeover or the holder would then have read another disk at that key, and freed the
+lost disk's records. So the check is in the one function that decodes a head which was read. It costs one round trip to whoever reads another request's reservation.
+
+The price is that a refused request can leave its reservation at the lost key, which the operator must overwrite. A host of 0.5.0 takes it for an abandoned creation, as it would take the key itself. While such a host
+cancels a reservation whose creator has crashed, a later release can report it as damaged, since that host's entry has no id.
+
+A finished head has no entry. With one object for each purged name, its loss leaves the bucket of an unused name, so a second object is needed:
+
+| Option for a finished head | Verdict |
+|---|---|
+| Keep its entry in `deleted/` | Listings grow with the purged names, and 0.5.0 removes it |
+| `heads/<name>/-exists-00000000` | Doubles every listing of `heads/` |
+| Write the marker instead of the entry in `deleted/`, and keep that in `live/` until the end | Saves the PUT, but `fsck` of 0.5.0 reports each unfinished tombstone, and its GC can leave one in no index |
+| Batches of names | A creation must find its name with one GET, so each batch would be one name again |
+| **`used/<name>`, written by GC** | One PUT that nobody waits for. Later incarnations have their marker already |
 
 ## What cannot be detected
 
 - **A rollback without a later fork, undelete or pack.** The bucket is then one that GC could have met without any fault, so no rule can tell the
-  two apart. The same holds for an import that is rolled back to its reservation before any write. Only that disk is affected. A record of each
+  two apart. The two versions then have the same data. An import has a marker of its commit, unless 0.5.0 made it. A record of each
   swap in a second object would show it, at the price of a PUT for each checkpoint.
 - **A wake or a purge of the earlier version** passes the later packs. That is indistinguishable from the legitimate use of a restored bucket, and
   harms no fork.
@@ -48,14 +71,16 @@ name and removes the entry: the loss is forgotten. So the reads come first. A re
   restored disk of that name, which `fsck` reports.
 - **An undelete or a fork that 0.5.0 has made** has no references until the audit or, for a fork, `wakedisk gc` has seen it. The audit learns of an undelete from its
   redirect, which a restore overwrites. A host of 0.5.0 checks nothing.
-- **A lost final tombstone, redirect, or tombstone without packs** has no index entry, so a new disk can take its key. Links compare the id, so no
+- **A lost head that 0.5.0 has finished,** until the audit has marked its key, and one of 0.4.0 before `finalize`. A new disk can take its key. Links compare the id, so no
   data is deleted, but putting the old object back then replaces the new head.
 
 ## Tests that were changed
 
 | Test | Change, and evidence |
 |---|---|
-| Round trips of a fork, in `starts`, `rules::pins` and `forks`; the LISTs in `collection_cost` | One more each, which are the costs of K533 and K721 |
+| The LISTs in `collection_cost` | One more, which is the cost of K721 |
+| `creates_a_thousand_forks_without_writing_the_parent` | 1,100 ms instead of 1,000: it takes 1,027 with the three further GETs of each fork |
+| `no_request_takes_the_key_of_a_lost_head` | It required an absent key after the refusals. It now allows a reservation, and also checks that GC leaves it, that `fsck` reports it, and that a later `create` is refused |
 | `shares_disks_between_hosts_and_then_only_polls_the_queue` | Its hosts have a rate of 100. At 300, two hosts examined the 1,200 entries that were due together between the 32nd and the 41st second, and a host polls every 4 to 8 s, so the third got none. The test depended on the order of polls, which other random draws changed. The assertions are the same |
 | `forks_of_a_shared_base_share_its_packs_and_cache_entries` | The forks run at a latency of 1 ms. With the longer fork, the packs had grown by 154 bytes at the assertion. That is taken to be the first fork's access history, which its reads save in the background; the pack was not inspected. The assertions are the same |
 | `audit_reads_cold_packs_only_of_a_disk_with_an_orphan` | The orphan has the sequence of a maintenance pack. No crash can leave the previous one, a holder's pack of the next epoch |

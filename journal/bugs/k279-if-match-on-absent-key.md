@@ -16,12 +16,17 @@ So without a deletion by another tool or a log store's loss, no promise breaks. 
 descriptor: in `leads/minio_heartbeat_recreates_deleted_descriptor.py`, the former holder serves a stale read of a disk that another
 host has changed. Its flush fails at the lane's seal, and no flushed write is lost.
 
-**Open.** The response to a swap that replaced the expected version is the same as to one that created the key, and so is the bucket
+**The difficulty.** The response to a swap that replaced the expected version is the same as to one that created the key, and so is the bucket
 afterwards. A GET before each swap would shorten the window to that between the two requests, at the cost of a round trip for each
 heartbeat and wake; it was not tried. Refusing the store at start would stop existing clusters, for a fault that needs a deletion first.
 
 **A failed attempt: another condition.** On the real MinIO, a PUT to an absent key got 200 with each of `If-Match: *`, and `If-Match` together with
 `If-None-Match`, `If-Modified-Since` or `If-Unmodified-Since`. Its source explains that: `putObject` evaluates no condition unless it finds the object. So no header can fix it.
 
-A check of the log's marker in `hosts/` after a late heartbeat was considered, and not built. It would cover only a descriptor that is deleted after the log's
-clean-up, and every lease would depend on a GET after an outage.
+**Fix.** A takeover seals every lane before it releases a disk, and seals are never deleted. On a store that the start-up check has seen accept such a swap, a host whose lease has ended reads the next two slots of its first lane
+before a heartbeat, and beside a read of its descriptor. A seal there ends the log. A heartbeat that was already in flight still creates the descriptor, but its lease counts from before the takeover. The log's marker in `hosts/` was rejected, since it
+shows only a finished clean-up.
+
+**Cost.** None on other stores. On this one, two GETs and a round trip before a heartbeat that follows a lapse of the lease. With `--no-lease` or an idle host with log servers, that can be each one.
+
+**Test.** `heartbeat_that_creates_a_deleted_descriptor_again_renews_no_lease`, seen to fail without the fix.

@@ -8,10 +8,10 @@ In some runs the repetition times out instead.
 **Cause.** Each GET returns the version of the two drives that answer first, so MinIO is not strongly consistent for that key. Only the original writer completes a partial version.
 
 **Why it is open.** A GET does not show that its version is partial, and a reader that gets the old version does not learn of the new one. A repair by readers would
-take a PUT for every read of a head, which read-only credentials cannot send. No fix was attempted.
+take a PUT for every read of a head, which read-only credentials cannot send.
 
-**Lead.** A request that reports success or "already exists" without a swap of its own could first rewrite the head that it has read, with `If-Match` set to its MD5.
-That covers a repeated request, but no other reader.
+**Fixed: the repeated request.** An edit of a sleeping disk that answers "already exists" or "does not exist" first rewrites the head that it has read, with `If-Match` set to its MD5, and reads it again if that is refused. It costs one PUT for such
+a refusal. `repeated_request_completes_the_partial_swap_that_it_reports` was seen to fail without it. Until some request rewrites or swaps the head, readers still alternate, and no fix for them is possible in a client.
 
 **Workaround.** After a crash of MinIO, heal the bucket (`mc admin heal --recursive`) before repeating the request. That was measured only for the objects of [K335](k335-partial-commit-blocks-takeover.md).
 

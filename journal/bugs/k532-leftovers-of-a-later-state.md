@@ -15,3 +15,14 @@ reads a chain of 0.5.0 once in full.
 
 **Test.** `head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored_disk` and
 `shortcut_that_is_left_over_does_not_skip_a_restored_disk`, seen to fail without the fix.
+
+**Why the rest is open.** An undelete by 0.5.0 leaves one trace, its redirect, and the restore overwrites that. The undeleted head has no field, entry or pin that tells it from a disk which was created under its name: I compared
+`create_undeleted_head` with a creation. So only a comparison with the ids of all other heads finds the second one, and it must precede the first deletion for any disk of 0.5.0.
+
+| Option | Verdict |
+|---|---|
+| Each head claims its id under `references/` before its first deletion | The one that is left over can be first |
+| `wakedisk gc` and `fsck` compare the ids that they read | The restored queue makes background GC come first |
+| GC deletes nothing of older disks until one scan has read every head, and written the references of all redirects and duplicates | It would work, once no host of 0.5.0 runs. It stops GC in every upgraded cluster meanwhile: two million heads take almost two hours at 300 operations a second, and the scan needs a shared position and a rule for hosts that go back. Not built |
+
+The audit already writes those references over time, which closes the gap for a restore that comes later. No change reaches a host of 0.5.0.

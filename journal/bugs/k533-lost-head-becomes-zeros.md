@@ -10,9 +10,19 @@ before `finalize` too, because hosts write the entries in every stage. Only a he
 No second disk can get the name, so no old holder runs beside one.
 
 **Cost.** One more round trip of three hedged GETs before the reservation of a new name: a fork takes five instead of four,
-counted on the simulated clock. The time on the standard store was not measured. [Why the check is not
-concurrent](../lost-and-restored-objects.md#the-check-before-a-creation).
+counted on the simulated clock. The time on the standard store was not measured. It has since been removed.
 
 **Test.** `no_request_takes_the_key_of_a_lost_head`, seen to fail without the fix.
 
 **Measured.** `bench start`, three alternating runs on 32 idle cores: p50 365 ms (364–378) on 0.5.0, and 427 (422–429) with all fixes of this release.
+
+## The remainder: a finished head, and the round trip
+
+**Found by** the model of lost objects. A final tombstone has no index entry, so a new disk took its key, and putting it back replaced that disk's head.
+
+**Fix.** A finished head leaves a marker, and a creation that finds it takes the next incarnation. The reads now run beside the reservation's PUT, so a fork takes
+four round trips again. [Both designs](../lost-and-restored-objects.md#the-check-beside-a-creation).
+
+**Cost.** One PUT by GC, and one object that stays, for each purged name.
+
+**Tests.** `new_disk_survives_the_return_of_a_lost_final_tombstone` and `refused_creation_loses_no_flush_of_an_awake_disk_whose_head_is_lost`, seen to fail without their parts of the fix.

@@ -12,3 +12,8 @@
 `host_that_continues_on_an_outdated_copy_frees_no_stream_of_the_original` were seen to fail.
 `copy_that_abandons_a_running_log_deletes_no_stream_that_its_host_uses` covers the retention's end. So does
 `copy_deletes_no_lane_that_the_original_has_opened_since` for log stores. Both were seen to fail. The model has four rules for this.
+
+**Why the rest has no fix.** Take a cluster whose hosts all fail, and which is started again. Take a copy of its bucket that is made at that moment, and started instead while the original stays down. Both have the same bucket, and the log servers and log
+stores have the same content and get the same requests, since a stopped original leaves no trace. Any rule that frees the log in the first run therefore frees it in the second. If a host of the original runs, it recovers the log within seconds, so
+evidence of a second cluster on the servers would appear only when it is not needed. What remains is never to free such a log without a command, which the operator of a copy can give too, and which fills the servers
+of every cluster that has lost all its hosts. No change reaches a copy that runs 0.5.0.

@@ -13,7 +13,7 @@ would restore both, so the second file has a page allocated beyond its end, whic
 | A System V segment, which nobody copies | It leaks when a directory is deleted, and a container has its own |
 | A mode without write permission | Root ignores it |
 
-A writer that restores both files in place without truncating them is still not detected. Any state that changes with each write and without a system call is memory that such a writer can restore too.
+A writer that restores both files in place without truncating them was [K732](k732-journal-restored-in-place.md).
 
 **Cost.** Two stores for each commit, and 8 KiB of tmpfs, an inode and a mapping for each awake disk. Without space for the file, the journal works as before.
 

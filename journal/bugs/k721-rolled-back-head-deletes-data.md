@@ -13,3 +13,6 @@ remains](../lost-and-restored-objects.md#what-cannot-be-detected).
 
 **Test.** `putting_back_any_rolled_back_object_restores_every_disk` and
 `keeps_the_data_of_a_fork_that_the_restored_head_of_its_parent_does_not_know`, seen to fail without the fix.
+
+**The remainder.** An import's packs have the epoch of its reservation, so GC took a head that was rolled back to it for an abandoned import, and deleted them. An import now writes a marker under `references/` between its
+commit and its answer, which GC lists anyway. That costs one PUT and one round trip for each import, and an object that stays. `keeps_the_packs_of_an_import_whose_head_is_rolled_back_to_its_reservation` was seen to fail without the fix.

@@ -14,6 +14,8 @@
 
 **Cost.** None outside that state.
 
-**Open.** `disk-iops` and `disk-bandwidth` bind one attachment, so a token without a rate quota still exceeds them by waking again, as it can with a new fork.
+**The remainder.** `disk-iops` and `disk-bandwidth` bound one attachment, so a token without a rate quota exceeded them by waking again. A host now keeps what a disk's last attachment owes, for 8,192
+disks, and the next one inherits it under the same rule. The debt is judged at the rate at which it is paid: at the new limit, a wake with 1 byte/s would make any debt look like one request's. A debt for the whole
+token was rejected, because one disk's sleep would stall its others. Each further disk or host still has an allowance of its own, which only a quota bounds. The cost is that a throttled disk which is woken at once waits for its earlier requests.
 
-**Test.** `repeated_sleeps_do_not_lift_a_quota`, seen to fail without the fix.
+**Tests.** `repeated_sleeps_do_not_lift_a_quota` and `repeated_sleeps_do_not_lift_the_limits_of_a_disk`, seen to fail without their fixes.

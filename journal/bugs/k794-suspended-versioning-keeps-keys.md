@@ -4,9 +4,9 @@
 
 **Cause.** The check looked only at a new object's versions.
 
-**Fix.** `destroy` first asks for the bucket's versioning, and refuses any status. Without the permission for that request, only the earlier
-check applies.
+**Fix.** `destroy` first asks for the bucket's versioning, and refuses any status. At first it continued if that request was forbidden, and then left the keys. It now refuses, and names the permission: no
+other request shows earlier versions without a permission of its own.
 
-**Cost.** One GET for each `destroy`.
+**Cost.** One GET for each `destroy`, and hosts that get that command need `s3:GetBucketVersioning`.
 
-**Test.** Only the finder's reproduction on MinIO, since the development store has no versioning.
+**Test.** `a_bucket_whose_versioning_status_is_forbidden_does_not_count_as_unversioned`, seen to fail without the fix. The status itself was tested only by the finder's reproduction on MinIO, since the development store has no versioning.

@@ -1,7 +1,7 @@
 """K337: a head's swap that is on half of MinIO's drives gives alternating answers.
 
-MinIO with four drives and the host crash during `snapshot create`. Once its repetition succeeds or finds the snapshot,
-every listing must have it. With --control, all copies stay.
+MinIO with four drives and the host crash during `snapshot create`. The request is not repeated. Once a listing has the
+snapshot, every later one must have it. With --control, all copies stay.
 """
 
 # requires: seconds=40
@@ -47,14 +47,12 @@ def find_bug(is_control: bool) -> tuple[bool, str]:
         host = cluster.start_host("second", store)
 
         def count_omissions(name: str) -> int:
-            result = host.try_command("snapshot", "create", f"{name}@backup", "--timeout=30s")
-            if result.returncode and "already exists" not in result.stdout:
-                return 0
             listings = [host.try_command("snapshot", "list", name) for _ in range(LISTING_COUNT)]
-            return sum(listing.returncode == 0 and "backup" not in listing.stdout for listing in listings)
+            has_snapshot = ["backup" in listing.stdout for listing in listings if listing.returncode == 0]
+            return list(itertools.dropwhile(lambda is_listed: not is_listed, has_snapshot)).count(False)
 
         omission_counts = dict(zip(DRIVE_PAIRS, executor.map(count_omissions, DRIVE_PAIRS)))
-        return any(omission_counts.values()), f"of {LISTING_COUNT} listings, these lack the snapshot: {omission_counts}"
+        return any(omission_counts.values()), f"of {LISTING_COUNT} listings, these lost the snapshot: {omission_counts}"
 
 
 run_reproduction(find_bug)

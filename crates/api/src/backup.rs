@@ -189,6 +189,9 @@ pub struct BackupAcceptance {
 pub struct ClusterQuery {
     /// The `log_id` of an earlier answer, or of another host's.
     pub log_id: Option<String>,
+    /// That of the same answer.
+    #[serde(default)]
+    pub heartbeat_number: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -198,16 +201,17 @@ pub struct ClusterInfo {
     pub store_url: String,
     /// The host's log. A copy of the bucket that was made before the host started lacks it.
     pub log_id: String,
-    /// False if the bucket lacks the log that the request names.
+    /// That of the log's last heartbeat. A copy of the bucket that was made before it lacks it.
+    pub heartbeat_number: u64,
+    /// False if the bucket lacks the log or the heartbeat that the request names.
     pub has_log: bool,
     /// The host's wall clock.
     pub unix_milliseconds: u64,
 }
 
 impl Client {
-    pub async fn get_cluster(&self, log_id: Option<&str>) -> Result<ClusterInfo, ApiError> {
-        let query = ClusterQuery { log_id: log_id.map(str::to_owned) };
-        self.send_request(self.build_request(Method::GET, "/v1/cluster").query(&query)).await
+    pub async fn get_cluster(&self, query: &ClusterQuery) -> Result<ClusterInfo, ApiError> {
+        self.send_request(self.build_request(Method::GET, "/v1/cluster").query(query)).await
     }
 
     /// Fails with `not_found` unless the bucket records that the disk `id` was deleted under `name`.

@@ -159,11 +159,6 @@ impl Catalog {
         Ok(result.map_err(|error| EngineError::Store(error.to_string()))?)
     }
 
-    /// Makes the next job copy the disk into a new replica.
-    pub(crate) async fn mark_damaged(&self, key: &BackupKey, replica: &DiskName) -> Result<()> {
-        self.update_record(key, |record| record.mark_damaged(replica)).await
-    }
-
     /// Lists the records of `name` or of all names, from the first name after `after`.
     pub(crate) fn stream_records(
         &self,

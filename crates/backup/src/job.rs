@@ -103,7 +103,7 @@ impl<'a> Job<'a> {
                     job.replica_snapshots.extend(snapshots.into_iter().map(|info| (replica.clone(), info.name)))
                 }
                 Err(EngineError::NotFound(_)) => {}
-                Err(EngineError::Damaged(_)) => _ = job.record.value.mark_damaged(replica),
+                Err(EngineError::Damaged(_)) => _ = job.record.value.mark_unreadable(replica),
                 Err(error) => return Err(error.into()),
             }
         }

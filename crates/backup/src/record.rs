@@ -52,8 +52,11 @@ pub(crate) struct Location {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Replica {
     pub name: DiskName,
-    /// It is never written again.
+    /// It is not written while this is set.
     pub is_damaged: bool,
+    /// Only failed reads have set `is_damaged`, so a verification that reads everything clears it.
+    #[serde(default)]
+    pub is_damage_recoverable: bool,
     /// The snapshot that has each content key.
     pub contents: BTreeMap<String, Location>,
 }
@@ -225,11 +228,24 @@ impl BackupRecord {
         self.replicas.last().filter(|replica| !replica.is_damaged)
     }
 
-    /// Returns whether that changed the record.
+    /// Marks the replica `name` for good, as for wrong content, which no checksum shows. Returns whether that changed the record.
     pub fn mark_damaged(&mut self, name: &DiskName) -> bool {
+        let is_new = self.mark_unreadable(name);
+        let replica = self.replicas.iter_mut().find(|replica| replica.name == *name);
+        replica.is_some_and(|replica| std::mem::take(&mut replica.is_damage_recoverable)) || is_new
+    }
+
+    /// Like [`Self::mark_damaged`] for an object that is lost or fails its checksum, and that an operator can put back.
+    pub fn mark_unreadable(&mut self, name: &DiskName) -> bool {
         let replica = self.replicas.iter_mut().find(|replica| replica.name == *name && !replica.is_damaged);
         self.fingerprint.take_if(|_| replica.is_some());
-        replica.map(|replica| replica.is_damaged = true).is_some()
+        replica.map(|replica| (replica.is_damaged, replica.is_damage_recoverable) = (true, true)).is_some()
+    }
+
+    /// Undoes [`Self::mark_unreadable`]. Returns whether that changed the record.
+    pub fn mark_readable(&mut self, name: &DiskName) -> bool {
+        let replica = self.replicas.iter_mut().find(|replica| replica.name == *name && replica.is_damage_recoverable);
+        replica.map(|replica| (replica.is_damaged, replica.is_damage_recoverable) = (false, false)).is_some()
     }
 
     fn iter_content_keys<'a>(&'a self, point: &'a Point) -> impl Iterator<Item = &'a String> {

@@ -136,7 +136,7 @@ impl Catalog {
                 let location = Location { replica: name.clone(), snapshot: info.name, version: version.to_string() };
                 contents.insert(content_key, location);
             }
-            record.replicas.push(Replica { name, is_damaged: true, contents });
+            record.replicas.push(Replica { name, is_damaged: true, is_damage_recoverable: false, contents });
         }
         record.points.sort_by_key(|point| point.time);
         let mut next_time = None;

@@ -104,7 +104,9 @@ impl Restorer<'_> {
 
     /// Marks each replica of `record` as damaged that lacks one of its snapshots, without writing the record.
     async fn mark_incomplete_replicas(&self, key: &BackupKey, record: &mut BackupRecord) -> Result<()> {
-        for Replica { name, is_damaged, contents } in record.replicas.iter_mut().filter(|replica| !replica.is_damaged) {
+        for Replica { name, is_damaged, contents, .. } in
+            record.replicas.iter_mut().filter(|replica| !replica.is_damaged)
+        {
             let snapshots = match self.engine.list_snapshots(name).await {
                 Err(EngineError::NotFound(_) | EngineError::Damaged(_)) => Vec::new(),
                 result => result?,

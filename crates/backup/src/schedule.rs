@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -20,7 +21,7 @@ use crate::error::Result;
 use crate::pass::Pass;
 use crate::retention::Retention;
 use crate::settings::StoredSettings;
-use crate::source::Survey;
+use crate::source::{SourceIdentity, Survey};
 use crate::summary::Summaries;
 use crate::worker::Worker;
 
@@ -45,6 +46,9 @@ struct Schedule {
     /// Started with `last_pass`.
     #[serde(default)]
     last_pass_timer: Option<Timer>,
+    /// That in the settings after the last pass. It replaces theirs if they are lost.
+    #[serde(default)]
+    source: Option<SourceIdentity>,
 }
 
 impl Schedule {
@@ -186,12 +190,14 @@ impl Scheduler {
 
     /// Adds this host's retention to the stored settings, and gives a new target or a copy of one its id.
     async fn register_settings(&self) -> Result<StoredSettings> {
-        let (first_id, worker) = (self.update_schedule(|_| false).await?.target_id, &self.worker);
+        let (Schedule { target_id: first_id, source, .. }, worker) =
+            (self.update_schedule(|_| false).await?, &self.worker);
         // The clock is created after the settings, so it shows that absent ones have been lost.
         let has_clock = worker.catalog.has_object(BACKUP_CLOCK_KEY).await;
         let update = worker.catalog.update_settings(|settings| {
             if has_clock && settings.retention.rules.is_empty() {
                 settings.retention = Retention::create_maximum();
+                settings.source = settings.source.take().or(source.clone());
             }
             if settings.target_id == 0 {
                 settings.target_id = first_id;
@@ -225,12 +231,7 @@ impl Scheduler {
         let identity =
             survey.identify_source(previous.as_ref()).await?.filter(|_| expected.is_some() || survey.has_identity());
         if identity != previous {
-            let bind = |settings: &mut StoredSettings| {
-                if settings.source == previous {
-                    settings.source = identity.clone();
-                }
-            };
-            *settings = catalog.update_settings(bind).await?;
+            *settings = catalog.replace_source(&previous, &identity).await?;
         }
         Ok(survey)
     }
@@ -338,7 +339,7 @@ impl Scheduler {
         let (started_at, previous) = (start.unix_time.as_secs(), self.schedule.lock().0.get_corrected_pass(start));
         let summaries = &*self.refresh_summaries(&settings.retention, start.clock_id).await;
         let (dispatcher, settings) = (Dispatcher::new(worker, peers), &settings);
-        Pass {
+        let result = Pass {
             worker,
             dispatcher,
             settings,
@@ -352,7 +353,15 @@ impl Scheduler {
             report,
         }
         .run()
-        .await?;
+        .await;
+        // A copy of the source that lacks what this pass has read then fails the next one.
+        let mut source = settings.source.clone();
+        if let Some(identity) =
+            OptionFuture::from(source.as_ref().map(|source| survey.advance_identity(source))).await.flatten()
+        {
+            source = worker.catalog.replace_source(&source, &Some(identity)).await?.source;
+        }
+        result?;
 
         let pass =
             BackupPass { started_at, finished_at: clock.get_time().unix_time.as_secs(), report: report.lock().clone() };
@@ -362,7 +371,7 @@ impl Scheduler {
             let is_newest = !schedule.last_pass_timer.is_some_and(is_concurrent);
             if is_newest {
                 (schedule.last_pass, schedule.last_pass_timer) = (Some(pass.clone()), Some(start.start_timer()));
-                (schedule.target_id, schedule.error) = (settings.target_id, None);
+                (schedule.target_id, schedule.error, schedule.source) = (settings.target_id, None, source.clone());
             }
             is_newest
         });

@@ -40,6 +40,20 @@ impl Catalog {
         Ok(self.read_object(BACKUP_SETTINGS_KEY).await?.value)
     }
 
+    /// Stores `source`, unless another pass or `backup accept` has replaced `previous`.
+    pub(crate) async fn replace_source(
+        &self,
+        previous: &Option<SourceIdentity>,
+        source: &Option<SourceIdentity>,
+    ) -> Result<StoredSettings> {
+        let replace = |settings: &mut StoredSettings| {
+            if settings.source == *previous {
+                settings.source.clone_from(source);
+            }
+        };
+        self.update_settings(replace).await
+    }
+
     /// Writes only if `edit` changes the settings, or if they are damaged.
     pub(crate) async fn update_settings(&self, mut edit: impl FnMut(&mut StoredSettings)) -> Result<StoredSettings> {
         let update = self.update_object(BACKUP_SETTINGS_KEY, |settings: &mut StoredSettings| {

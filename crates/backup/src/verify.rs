@@ -131,24 +131,31 @@ async fn check_replicas(
     let (record, mut first_error) = (worker.catalog.read_record(key).await?.value, None);
     keys_with_points.lock().extend(record.points.last().map(|_| key.clone()));
     recorded_replicas.lock().extend(record.replicas.iter().map(|replica| replica.name.clone()));
-    for Replica { name: replica, is_damaged, .. } in
+    for Replica { name: replica, is_damaged, is_damage_recoverable, .. } in
         record.replicas.iter().filter(|replica| !replica.contents.is_empty())
     {
-        let result = match is_damaged {
+        let result = match *is_damaged && !is_damage_recoverable {
             true => {
                 Err(EngineError::Damaged(format!("replica {replica} is damaged, and still has restore points")).into())
             }
             false => Box::pin(check_replica(worker, key, replica)).await,
         };
-        if let Err(BackupError::Target(EngineError::Damaged(_))) = result {
-            worker.catalog.mark_damaged(key, replica).await?;
+        match result {
+            Err(BackupError::Target(EngineError::Damaged(_))) => {
+                worker.catalog.update_record(key, |record| record.mark_unreadable(replica)).await?;
+            }
+            Ok(true) if *is_damaged => {
+                worker.catalog.update_record(key, |record| record.mark_readable(replica)).await?
+            }
+            _ => {}
         }
         first_error = first_error.or(result.err());
     }
     first_error.map_or(Ok(()), Err)
 }
 
-async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> Result<()> {
+/// Returns false if the data of `replica` was not read, because its tenant is disabled.
+async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> Result<bool> {
     // Jobs go on meanwhile, so a snapshot is missing only if the record names it before and after the listing.
     let earlier_record = worker.catalog.read_record(key).await?.value;
     let snapshots = allow_absent(worker.engine.list_snapshots(replica).await)?.unwrap_or_default();
@@ -169,8 +176,8 @@ async fn check_replica(worker: &Worker, key: &BackupKey, replica: &DiskName) -> 
         Some(problem) if data_problem_count > 0 => Err(EngineError::Damaged(problem).into()),
         // A problem of a log or an index affects no snapshot, and may be an outage.
         Some(problem) => Err(EngineError::Conflict(problem).into()),
-        None if keyless_disk_count > 0 => check_keyless_replica(worker, replica).await,
-        None => Ok(()),
+        None if keyless_disk_count > 0 => check_keyless_replica(worker, replica).await.map(|()| false),
+        None => Ok(true),
     }
 }
 

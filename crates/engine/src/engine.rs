@@ -489,6 +489,14 @@ impl Engine {
         self.fsck.release_pins(pin_keys).await
     }
 
+    /// Like [`TenantAdmin::adopt_key_store`], but first compares a key store of release 0.5.0 with the disks' data.
+    pub async fn adopt_key_store(&self, previous_store_url: Option<&str>) -> Result<crate::tenants::AdoptionReport> {
+        if self.tenants.has_unrecorded_keys().await? {
+            Box::pin(self.fsck.check_used_keys(&self.tenants)).await?;
+        }
+        self.tenants.adopt_key_store(previous_store_url).await
+    }
+
     /// Addresses the host that registered `log_id` at `api_url`.
     pub fn bind_peer(&self, api_url: &str, log_id: LogId) -> Option<Peer> {
         Peer::bind(&self.logs, api_url, log_id)

@@ -271,6 +271,8 @@ pub struct Head {
     /// cleared this.
     pub is_quiesced: bool,
     pub reservation: Option<Reservation>,
+    /// This reservation was created before the indexes were read, so it may have the key of a lost head.
+    pub is_key_unchecked: bool,
     /// No version has had a snapshot, so the disk has neither a page of snapshots nor a pin that keeps one.
     pub has_never_had_snapshot: bool,
     /// The number of ancestors, as far as this release has forked them. It only schedules compaction.
@@ -317,6 +319,7 @@ impl Head {
             inherited_content: None,
             was_never_live: false,
             reservation: None,
+            is_key_unchecked: false,
             has_never_had_snapshot: false,
             fork_depth: 0,
             tenant: None,

@@ -54,6 +54,12 @@ pub fn format_incarnation_marker_key(key: &DiskKey) -> String {
     format!("{HEADS_PREFIX}{}{INCARNATION_MARKER_INFIX}{:08x}", key.name, key.incarnation)
 }
 
+/// The marker says that `key` has had a head, and outlasts the head's index entries. That of a first incarnation is
+/// outside [`HEADS_PREFIX`], whose listings it would double.
+pub fn format_used_marker_key(key: &DiskKey) -> String {
+    if key.incarnation == 0 { format!("used/{}", key.name) } else { format_incarnation_marker_key(key) }
+}
+
 pub fn parse_incarnation_marker_key(key: &str) -> Option<DiskKey> {
     let (directory, incarnation) = key.split_once(INCARNATION_MARKER_INFIX)?;
     parse_head_key(&format!("{directory}/{incarnation}"))

@@ -68,7 +68,8 @@ pub use log_stores::{
 };
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{
-    CordonState, Marker, StoredObject, decode_object, encode_finalized_object, encode_object, is_finalized_object,
+    CordonState, HeadEntry, Marker, StoredObject, decode_object, encode_finalized_object, encode_object,
+    is_finalized_object,
 };
 pub use pack::{Location, PackBuilder, decode_frame, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};

@@ -103,6 +103,8 @@ pub struct LogDescriptor {
     pub is_gc_disabled: bool,
     /// The host's `--gc-reattach-timeout`, which no collector undercuts. Releases before 0.6.0 ignore and drop it.
     pub reattach_timeout_milliseconds: u64,
+    /// The `swap_count` of the first version that is not `Active`. Zero until then, or if a release before 0.6.0 has dropped it.
+    pub sealing_swap_count: u64,
     /// The release that the log's host runs, such as `0.2.0`.
     pub host_version: String,
     /// The [`FORMAT_VERSION`](crate::FORMAT_VERSION) of that release. It cannot recover a log with a higher one.

@@ -17,6 +17,13 @@ const MIRRORED_COMMIT_VERSION: u8 = 4;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Marker;
 
+/// An entry in `live/` or `deleted/`. A [`Marker`] is one without `disk_id`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeadEntry {
+    /// That of the head for which the entry was written.
+    pub disk_id: Option<crate::DiskId>,
+}
+
 /// Whether a host refuses wakes of further disks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CordonState {
@@ -98,6 +105,7 @@ define_object!(crate::PurgeNotice, version = 3, schema::PurgeNoticeMessage, refu
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(crate::LogMarker, version = 2, schema::LogMarkerMessage, refuse_format_1);
 define_object!(crate::HolderBatch, version = 3, schema::HolderBatchMessage, refuse_format_1);
+define_object!(HeadEntry, version = 2, schema::HeadEntryMessage, refuse_format_1);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);
 define_object!(CheckpointTable, version = 3, schema::CheckpointTableMessage, refuse_format_1);

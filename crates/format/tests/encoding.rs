@@ -166,6 +166,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             head_generations: head_generations.clone(),
             is_gc_disabled: true,
             reattach_timeout_milliseconds: 31,
+            sealing_swap_count: 32,
             is_abandoned: matches!(descriptor.state, LogState::Recovered(_)),
             ..descriptor
         });
@@ -189,6 +190,7 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(BucketFormat { is_finalized: true });
     assert_object_round_trip(ClusterIdentity { id: 7.into() });
     assert_object_round_trip(CordonState { is_set: true, nonce: 7 });
+    assert_object_round_trip(wakedisk_format::HeadEntry { disk_id: Some(7.into()) });
 }
 
 #[test]

@@ -392,7 +392,7 @@ fn refuses_a_file_whose_earlier_content_was_written_back() {
     let (path, budget) = (directory.path().join("1.journal"), Budget::new(1 << 30));
     let paths = [path.clone(), path.with_extension(wakedisk_journal::COUNTER_EXTENSION)];
     let open_file = || open_journal(MappedFile::open(&path, 0, 1).unwrap()).map(drop);
-    for (file_count, is_truncated) in [(1, false), (1, true), (2, true)] {
+    for (file_count, is_truncated) in [(1, false), (1, true), (2, false), (2, true)] {
         let mut journal = create_journal(MappedFile::create(&path, budget.get_max_journal_size(), 1).unwrap(), &budget);
         append_blocks(&mut journal, 0..1, 1);
         let copies = paths.each_ref().map(|path| std::fs::read(path).unwrap());

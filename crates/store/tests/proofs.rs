@@ -261,3 +261,20 @@ async fn echo_proves_a_write_only_if_the_store_has_refused_a_wrong_checksum() {
     let result = fixture.backend.put("corrupted", vec!["body".into()], PutCondition::None).await;
     assert!(matches!(result, Err(StoreError::Unproven(_))), "result={result:?}");
 }
+
+#[tokio::test]
+async fn a_bucket_whose_versioning_status_is_forbidden_does_not_count_as_unversioned() {
+    let fixture = start_fixture(|_, _, _| {}).await;
+    assert_eq!(fixture.backend.test_versioning("probe").await, Ok(false));
+    *fixture.rewrite.lock() = |request, _, response| {
+        if request.uri.query().is_some_and(|query| query.starts_with("versioning")) {
+            *response = Response::new("<Error><Code>AccessDenied</Code></Error>".to_owned());
+            *response.status_mut() = StatusCode::FORBIDDEN;
+        }
+    };
+    let result = fixture.backend.test_versioning("probe").await;
+    assert!(
+        matches!(&result, Err(StoreError::Rejected(text)) if text.contains("s3:GetBucketVersioning")),
+        "{result:?}"
+    );
+}

@@ -23,8 +23,10 @@ const SHORTCUT_DISK: usize = 2;
 /// A protocol rule that [`LostObjectsModel::removed_rule`] can disable.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
-    /// No head is created at a key that `live/` or `deleted/` has.
+    /// A reservation at a key that `live/` or `deleted/` has for another head counts as that lost head.
     KeepKeyOfIndexedHead,
+    /// A key gets a marker before it leaves the indexes, and no reservation at a marked key is committed.
+    SkipUsedKey,
     /// The pin of a fork has a copy, and either keeps its snapshot.
     CopyEachPin,
     /// A tombstone without packs releases its successor only if the last successor references none.
@@ -311,7 +313,8 @@ impl Model for LostObjectsModel {
             (Action::Create { index }, Fault::Object { index: lost_index, original: Some(head) }) => {
                 let is_indexed = !matches!(head.state, HeadState::Moved | HeadState::Final);
                 let is_lost = index == lost_index && bucket[index].is_none();
-                state.is_key_taken |= is_lost && is_indexed && !self.has_rule(Rule::KeepKeyOfIndexedHead);
+                let rule = if is_indexed { Rule::KeepKeyOfIndexedHead } else { Rule::SkipUsedKey };
+                state.is_key_taken |= is_lost && !self.has_rule(rule);
             }
             (Action::CopyBucket, Fault::None { copy: None }) => state.fault = Fault::None { copy: Some(*bucket) },
             (Action::Lose { index }, Fault::None { copy: None }) => {

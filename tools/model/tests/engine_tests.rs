@@ -427,6 +427,7 @@ fn maps_each_rule_of_lost_objects_to_an_engine_test() {
     assert_engine_tests_exist! {
         lost_objects;
         KeepKeyOfIndexedHead: "lost_objects::heads::no_request_takes_the_key_of_a_lost_head",
+        SkipUsedKey: "lost_objects::heads::new_disk_survives_the_return_of_a_lost_final_tombstone",
         CopyEachPin: "lost_objects::collection::putting_back_any_lost_object_restores_every_disk",
         ReleaseOnlyUnreferenced:
             "lost_objects::collection::reports_the_lost_pack_of_a_purged_parent_and_keeps_it_once_restored",

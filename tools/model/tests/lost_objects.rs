@@ -20,6 +20,7 @@ fn verifies_a_restore_over_later_objects() {
 define_rule_tests! {
     LostObjectsModel;
     requires_keep_key_of_indexed_head: KeepKeyOfIndexedHead, ONE_OBJECT, KEY_STAYS_FREE;
+    requires_skip_used_key: SkipUsedKey, ONE_OBJECT, KEY_STAYS_FREE;
     requires_copy_each_pin: CopyEachPin, ONE_OBJECT, REFERENCED_PACK_EXISTS;
     requires_release_only_unreferenced: ReleaseOnlyUnreferenced, ONE_OBJECT, REFERENCED_PACK_EXISTS;
     requires_check_forks_of_head: CheckForksOfHead, ONE_OBJECT, REFERENCED_PACK_EXISTS;

@@ -63,6 +63,8 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         .map(|prefix| store.list_keys(prefix))
         .concat();
     leftovers.retain(|key| wakedisk_format::keys::parse_head_reference_key(key).is_none());
+    leftovers
+        .retain(|key| !(key.starts_with("references/") && key.ends_with(wakedisk_format::keys::IMPORT_MARKER_NAME)));
     ensure!(leftovers.is_empty(), "garbage remains: {leftovers:?}");
     Ok(())
 }

@@ -10,9 +10,11 @@ use wakedisk_engine::EngineError;
 
 use super::Job;
 use crate::error::{BackupError, Result};
-use crate::record::{Location, get_content_key};
+use crate::record::{BackupRecord, Location, get_content_key};
 use crate::worker::VerifyCursor;
 
+/// Starts the error for content that is readable and wrong.
+const DIFFERENCE_PREFIX: &str = "the copy of snapshot";
 const RANGE_SIZE: u64 = 8 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 4;
 
@@ -35,8 +37,12 @@ impl Job<'_> {
         for (index, (snapshot, location)) in pairs.into_iter().enumerate().skip(first_index) {
             let is_due = index > first_index && Instant::now() >= self.deadline;
             let result = if is_due { Ok(false) } else { self.compare_snapshot(snapshot, location, &mut offset).await };
-            if let Err(BackupError::Target(EngineError::Damaged(_))) = result {
-                self.worker.catalog.mark_damaged(self.key, &location.replica).await?;
+            if let Err(BackupError::Target(EngineError::Damaged(cause))) = &result {
+                let mark = match cause.starts_with(DIFFERENCE_PREFIX) {
+                    true => BackupRecord::mark_damaged,
+                    false => BackupRecord::mark_unreadable,
+                };
+                self.worker.catalog.update_record(self.key, |record| mark(record, &location.replica)).await?;
             }
             if !result? {
                 let is_base = index == last_index && is_backup_snapshot(&snapshot.name);
@@ -72,7 +78,7 @@ impl Job<'_> {
     ) -> Result<bool> {
         let describe_difference = |detail: String| {
             BackupError::from(EngineError::Damaged(format!(
-                "the copy of snapshot {name} differs from the source {detail}"
+                "{DIFFERENCE_PREFIX} {name} differs from the source {detail}"
             )))
         };
         if local.size != remote.size {

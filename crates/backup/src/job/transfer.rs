@@ -61,7 +61,7 @@ impl Job<'_> {
         // The source's GC ends an export that stays.
         join_all(exports.iter().flatten().flatten().map(|export| self.source.end_export(&export.id))).await;
         if let Err(BackupError::Target(EngineError::Damaged(_))) = result {
-            self.record.value.mark_damaged(&start.replica);
+            self.record.value.mark_unreadable(&start.replica);
         }
         result
     }
@@ -176,7 +176,9 @@ impl Job<'_> {
 
     async fn add_replica(&mut self) -> Result<DiskName> {
         let name = DiskName::from_replica_id(self.worker.environment.generate_id());
-        self.record.value.replicas.push(Replica { name: name.clone(), is_damaged: false, contents: BTreeMap::new() });
+        let replica =
+            Replica { name: name.clone(), is_damaged: false, is_damage_recoverable: false, contents: BTreeMap::new() };
+        self.record.value.replicas.push(replica);
         self.save_record().await.map(|()| name)
     }
 

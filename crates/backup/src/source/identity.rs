@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use wakedisk_api::{ApiError, Client, ClusterInfo, ErrorKind};
+use wakedisk_api::{ApiError, Client, ClusterInfo, ClusterQuery, ErrorKind};
 
 use super::{PROBE_HEDGE_DELAY, PROBE_TIMEOUT};
 use crate::clock::RunningClock;
@@ -17,8 +17,10 @@ const PROBE_NAME: &str = "backup-probe";
 pub(crate) struct SourceIdentity {
     cluster_id: String,
     store_url: String,
-    /// A log that a host of the source had in the last pass. An earlier copy lacks it, whatever its URL.
+    /// A heartbeat of a host of the source, from the end of the last pass. An earlier copy lacks it, whatever its URL.
     log_id: String,
+    #[serde(default)]
+    heartbeat_number: u64,
 }
 
 impl std::fmt::Display for SourceIdentity {
@@ -29,7 +31,12 @@ impl std::fmt::Display for SourceIdentity {
 
 impl SourceIdentity {
     fn from_info(info: &ClusterInfo) -> Self {
-        Self { cluster_id: info.id.clone(), store_url: info.store_url.clone(), log_id: info.log_id.clone() }
+        let ClusterInfo { id, store_url, log_id, heartbeat_number, .. } = info.clone();
+        Self { cluster_id: id, store_url, log_id, heartbeat_number }
+    }
+
+    fn build_query(&self) -> ClusterQuery {
+        ClusterQuery { log_id: Some(self.log_id.clone()), heartbeat_number: self.heartbeat_number }
     }
 
     /// Describes the bucket of `info` if it is another one. `info` answers a request with this `log_id`.
@@ -51,7 +58,7 @@ pub(super) struct ProbedHost {
 }
 
 pub(super) async fn probe_host(client: Client, expected: Option<&SourceIdentity>) -> Result<ProbedHost, ApiError> {
-    let result = match client.get_cluster(expected.map(|expected| expected.log_id.as_str())).await {
+    let result = match client.get_cluster(&expected.map(SourceIdentity::build_query).unwrap_or_default()).await {
         Err(error) if error.kind == ErrorKind::UnknownRoute => {
             // The first request needs the store. No token that sees only some disks may send the second.
             let tenant_client = client.with_timeout(PROBE_HEDGE_DELAY);
@@ -86,8 +93,9 @@ pub(super) async fn probe_host(client: Client, expected: Option<&SourceIdentity>
 
 /// Returns whether the host of `client` answers that its bucket is not that of `info`.
 async fn has_other_bucket(client: &Client, info: &ClusterInfo) -> bool {
-    let answer = client.with_timeout(PROBE_TIMEOUT).get_cluster(Some(&info.log_id)).await;
-    answer.is_ok_and(|answer| SourceIdentity::from_info(info).describe_difference(&answer).is_some())
+    let identity = SourceIdentity::from_info(info);
+    let answer = client.with_timeout(PROBE_TIMEOUT).get_cluster(&identity.build_query()).await;
+    answer.is_ok_and(|answer| identity.describe_difference(&answer).is_some())
 }
 
 /// The hosts in `backup-source` that answer; at least one.
@@ -135,7 +143,15 @@ impl Survey {
                 "the hosts at {} and {url} use different buckets: correct --backup-source",
                 client.api_url()
             ))),
+            None if is_previous(info) => Ok(previous.cloned()),
             None => Ok(Some(SourceIdentity::from_info(info))),
         }
+    }
+
+    /// Returns `identity` with the current heartbeat of its host, if that answers from the same bucket.
+    pub async fn advance_identity(&self, identity: &SourceIdentity) -> Option<SourceIdentity> {
+        let (client, ..) = self.iter_reports().find(|(_, info, _)| info.log_id == identity.log_id)?;
+        let info = client.with_timeout(PROBE_TIMEOUT).get_cluster(&identity.build_query()).await.ok()?;
+        identity.describe_difference(&info).is_none().then(|| SourceIdentity::from_info(&info))
     }
 }

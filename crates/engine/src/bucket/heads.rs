@@ -289,8 +289,10 @@ impl HeadStore {
     ) -> Result<Option<StoredHead>> {
         let object_key = keys::format_head_key(key);
         let copy_count = self.hedges.choose_shared_copy_count(requester.class, &object_key, max_copy_count);
-        let object = self.store.get_hedged(requester, &object_key, None, copy_count).await;
-        object.map(|object| StoredHead::decode(key, object)).transpose()
+        match self.store.get_hedged(requester, &object_key, None, copy_count).await {
+            Some(object) => self.decode_checked_head(requester, key, object).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Reads a head that is known to have been created. Heads are never deleted.
@@ -336,20 +338,6 @@ impl HeadStore {
         }
     }
 
-    /// `head` is `Creating` or a final tombstone, unless the caller has its own means of finishing it after a crash.
-    pub async fn create_head(&self, requester: Requester, key: DiskKey, mut head: Head) -> Result<HeadWrite> {
-        protocol::head::prepare_creation(&mut head);
-        let object_key = keys::format_head_key(&key);
-        let body = self.encode_head(&object_key, &head);
-        let copy_count = self.hedges.choose_creation_copy_count(requester.class, &object_key, body.len() as u64);
-        let outcome = self.store.create_hedged(requester, &object_key, body.clone(), copy_count).await;
-        let mut write = interpret_outcome(key, head, &body, outcome)?;
-        if let HeadWrite::Written(stored) = &mut write {
-            self.index_writer.record_creation(requester, stored).await;
-        }
-        Ok(write)
-    }
-
     pub fn encode_head(&self, object_key: &str, head: &Head) -> Bytes {
         match self.gate.get_known_stage() {
             FormatStage::Compatible => head.encode(object_key),
@@ -364,7 +352,13 @@ impl HeadStore {
         let object_key = keys::format_head_key(&current.key);
         let body = current.head.encode_finalized(&object_key);
         let outcome = self.store.swap(requester, &object_key, &current.etag, body.clone()).await;
-        interpret_outcome(current.key.clone(), current.head.clone(), &body, outcome)
+        self.interpret_outcome(requester, current.key.clone(), current.head.clone(), &body, outcome).await
+    }
+
+    /// See [`Store::complete_version`]. `stored` has no snapshots loaded.
+    pub async fn complete_head(&self, requester: Requester, stored: &StoredHead) -> bool {
+        self.write_incarnation_markers(requester, stored).await;
+        self.store.complete_version(requester, &Self::format_key(&stored.key), stored.encode()).await
     }
 
     /// Replaces the version `current` by `head`. The result has no snapshots loaded.
@@ -411,7 +405,7 @@ impl HeadStore {
             }
             None => swap.await,
         };
-        let mut write = interpret_outcome(current.key.clone(), head.clone(), &body, outcome)?;
+        let mut write = self.interpret_outcome(requester, current.key.clone(), head.clone(), &body, outcome).await?;
         let (HeadWrite::Written(result) | HeadWrite::Conflict(result)) = &write;
         self.gc_queue.defer_label_entries(current.find_unused_label_entries(&head, &result.head));
         if let HeadWrite::Conflict(conflicting) = &mut write {
@@ -428,7 +422,9 @@ impl HeadStore {
         let read_version = || async {
             let object = self.store.get(requester, &keys::format_head_key(key), None).await?;
             let version = (object.etag.clone(), object.bytes.clone());
-            let result = async { self.read_link(requester, &StoredHead::decode(key, object)?).await }.await;
+            let result =
+                async { self.read_link(requester, &self.decode_checked_head(requester, key, object).await?).await }
+                    .await;
             matches!(result, Err(EngineError::Damaged(_))).then_some(version)
         };
         read_until_confirmed(read_version, Option::is_none).await.map(|(etag, _)| etag)
@@ -439,7 +435,7 @@ impl HeadStore {
     pub async fn replace_damaged_head(&self, requester: Requester, key: &DiskKey, etag: Option<&ETag>) -> bool {
         let object_key = keys::format_head_key(key);
         let tombstone = protocol::soft_deletion::create_replacement_tombstone(self.environment.generate_random());
-        self.index_writer.write_entry(requester, IndexKind::Deleted, key).await;
+        self.index_writer.write_entry(requester, IndexKind::Deleted, key, None).await;
         let body = self.encode_head(&object_key, &tombstone);
         let outcome = match etag {
             Some(etag) => self.store.swap(requester, &object_key, etag, body).await,
@@ -460,20 +456,29 @@ impl HeadStore {
         }
         Ok(())
     }
-}
 
-fn interpret_outcome(key: DiskKey, head: Head, body: &[u8], outcome: WriteOutcome) -> Result<HeadWrite> {
-    match outcome {
-        WriteOutcome::Written(etag) => Ok(HeadWrite::Written(StoredHead {
-            key,
-            head,
-            etag,
-            is_format_5: is_finalized_object(body),
-            may_follow_own_swap: false,
-            entry_writes: BTreeMap::new(),
-            loaded_pages: Arc::default(),
-        })),
-        WriteOutcome::Conflict(object) => Ok(HeadWrite::Conflict(StoredHead::decode(&key, object)?)),
-        WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
+    pub(super) async fn interpret_outcome(
+        &self,
+        requester: Requester,
+        key: DiskKey,
+        head: Head,
+        body: &[u8],
+        outcome: WriteOutcome,
+    ) -> Result<HeadWrite> {
+        match outcome {
+            WriteOutcome::Written(etag) => Ok(HeadWrite::Written(StoredHead {
+                key,
+                head,
+                etag,
+                is_format_5: is_finalized_object(body),
+                may_follow_own_swap: false,
+                entry_writes: BTreeMap::new(),
+                loaded_pages: Arc::default(),
+            })),
+            WriteOutcome::Conflict(object) => {
+                self.decode_checked_head(requester, &key, object).await.map(HeadWrite::Conflict)
+            }
+            WriteOutcome::Missing => Err(EngineError::from_missing_object(&keys::format_head_key(&key))),
+        }
     }
 }

@@ -31,7 +31,7 @@ fn build_key(name: &DiskName, incarnation: u32) -> DiskKey {
 }
 
 /// Returns the output of `required`, and that of `optional` if the former satisfies `is_needed`. Both run at once.
-async fn join_if<T, U>(
+pub(super) async fn join_if<T, U>(
     required: impl Future<Output = T>,
     optional: impl Future<Output = U>,
     is_needed: impl FnOnce(&T) -> bool,
@@ -204,7 +204,7 @@ impl HeadStore {
     }
 
     /// Returns whether `key` has a head, or an index shows that it has had one.
-    pub async fn is_key_used(&self, requester: Requester, key: &DiskKey) -> bool {
+    async fn is_key_used(&self, requester: Requester, key: &DiskKey) -> bool {
         let (has_head, is_indexed) =
             join_if(self.has_head(requester, key), self.is_indexed(requester, key), |has_head| !has_head).await;
         has_head || is_indexed == Some(true)

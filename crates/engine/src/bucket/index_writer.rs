@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wakedisk_format::keys::{HolderBatchKey, HolderEntry, IndexKind};
-use wakedisk_format::{DiskKey, DiskName, Holder, LogId, Marker, encode_object};
+use wakedisk_format::{DiskId, DiskKey, DiskName, HeadEntry, Holder, LogId, encode_object};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
 use super::holder_batcher::{EntryWrite, HolderBatcher, WrittenBatch};
@@ -103,29 +103,42 @@ impl IndexWriter {
         Arc::new(Self { store, gate, hedges, environment, batcher, holder_entries: Mutex::default() })
     }
 
-    /// The condition keeps an entry from being overwritten, during which erasure-coded MinIO omits it from listings.
     pub(super) async fn write_object(&self, requester: Requester, object_key: &str, is_hedged: bool) {
+        self.write_head_entry(requester, object_key, None, is_hedged).await;
+    }
+
+    /// The condition keeps an entry from being overwritten, during which erasure-coded MinIO omits it from listings.
+    pub(super) async fn write_head_entry(
+        &self,
+        requester: Requester,
+        object_key: &str,
+        disk_id: Option<DiskId>,
+        is_hedged: bool,
+    ) {
         let copy_count =
             if is_hedged { self.hedges.choose_write_copy_count(requester.class, object_key, 0) } else { 1 };
-        self.store.create_hedged(requester, object_key, encode_object(object_key, &Marker), copy_count).await;
+        self.store
+            .create_hedged(requester, object_key, encode_object(object_key, &HeadEntry { disk_id }), copy_count)
+            .await;
     }
 
     pub(super) fn start_write(
         self: &Arc<Self>,
         requester: Requester,
         object_key: String,
+        disk_id: Option<DiskId>,
         is_hedged: bool,
     ) -> EntryWrite {
         let writer = self.clone();
         self.environment
-            .run_detached(async move { writer.write_object(requester, &object_key, is_hedged).await })
+            .run_detached(async move { writer.write_head_entry(requester, &object_key, disk_id, is_hedged).await })
             .boxed()
             .shared()
     }
 
     /// Rule `IndexOnlyExistingHead`: a head has been read or written at `key`.
-    pub async fn write_entry(&self, requester: Requester, kind: IndexKind, key: &DiskKey) {
-        self.write_object(requester, &kind.format_entry_key(key), false).await;
+    pub async fn write_entry(&self, requester: Requester, kind: IndexKind, key: &DiskKey, disk_id: Option<DiskId>) {
+        self.write_head_entry(requester, &kind.format_entry_key(key), disk_id, false).await;
     }
 
     /// Starts writing the entry that lets `holder` open the disk `name`, unless it exists. A wake calls this first, so
@@ -144,7 +157,7 @@ impl IndexWriter {
     pub fn prepare_handover_entry(self: &Arc<Self>, holder: &Holder, name: &DiskName) -> HolderEntryGuard {
         self.prepare_entry(holder, name, || {
             let entry = build_entry(holder, name, HANDOVER_NONCE);
-            let write = self.start_write(Class::Control.into(), entry.format_key(), false);
+            let write = self.start_write(Class::Control.into(), entry.format_key(), None, false);
             (entry, write)
         })
     }

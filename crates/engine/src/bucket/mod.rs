@@ -30,6 +30,7 @@ mod retention_markers;
 mod slots;
 mod snapshot_pages;
 mod undeletion;
+mod used_keys;
 
 pub(crate) use self::cluster_id::read_or_create_cluster_id;
 pub use self::content_version::ContentVersion;
@@ -60,3 +61,4 @@ pub(crate) use self::references::check_later_packs;
 pub(crate) use self::slots::{IndexedCommit, SlotStore, estimate_decoding_size};
 pub(crate) use self::snapshot_pages::SnapshotQuery;
 pub(crate) use self::undeletion::{ClaimOutcome, ResolvedDisk};
+pub(crate) use self::used_keys::describe_lost_head;

@@ -18,6 +18,8 @@ pub(crate) struct References {
     pub pins: Vec<PinId>,
     /// The sources and destinations of the disk's undeletes.
     pub head_keys: BTreeSet<DiskKey>,
+    /// The disk is an import that has been committed.
+    pub is_imported: bool,
 }
 
 /// Rule `KeepPacksOfLaterVersion`: fails if a later version of `head`, which is at `key`, has uploaded one of `packs`.
@@ -41,6 +43,11 @@ impl HeadStore {
         futures::join!(write_reference(0), write_reference(1));
     }
 
+    /// Follows the commit of an import, whose packs would not show a rollback to its reservation. It is never deleted.
+    pub async fn write_import_marker(&self, requester: Requester, disk_id: DiskId) {
+        self.index_writer.write_object(requester, &keys::format_import_marker_key(disk_id), true).await;
+    }
+
     /// Omits the pins of `known_snapshots`, each of which takes at most one LIST.
     pub async fn list_references(
         &self,
@@ -53,6 +60,7 @@ impl HeadStore {
         loop {
             let page = self.store.list_page(requester, &prefix, after.as_deref(), MAX_KEYS_PER_REQUEST).await;
             for object in page.objects {
+                references.is_imported |= object.key == keys::format_import_marker_key(disk_id);
                 references.head_keys.extend(keys::parse_head_reference_key(&object.key));
                 let last_key = match keys::parse_pin_copy_key(&object.key) {
                     Some(pin) if known_snapshots.contains(&pin.snapshot_id) => {

@@ -126,6 +126,13 @@ impl SlotStore {
             || matches!(self.index_slot(Class::Recovery, log_id, slot).await, Ok(None))
     }
 
+    /// Like [`Self::has_seal`] with one request, for a slot that is normally absent.
+    pub async fn find_seal(&self, class: Class, log_id: LogId, slot: SlotId) -> bool {
+        let key = slot.format_key(log_id);
+        let object = self.store.get(class.into(), &key, Some(0..HEADER_READ_SIZE)).await;
+        object.is_some_and(|object| matches!(CommitHeader::decode(&key, &object.bytes), Ok((CommitHeader::Seal, _))))
+    }
+
     /// Lists the slots of all `lane_count` lanes, including seals and slots below the floors.
     pub async fn list_slots(&self, class: Class, log_id: LogId, lane_count: usize) -> Vec<SlotId> {
         let slots = self.list_slot_sizes(class, log_id).await.into_iter().map(|(id, _)| id);

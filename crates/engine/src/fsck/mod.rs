@@ -10,6 +10,7 @@ mod lost_heads;
 mod parts;
 mod pin_release;
 mod runs;
+mod used_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
+use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{
     CheckpointTable, DiskId, DiskKey, DiskName, DiskState, Head, Location, LogId, ManifestRef, PackId, PackUsage,
     RunRef, Snapshot, SnapshotId, keys,
@@ -28,7 +30,7 @@ pub use self::parts::{FsckFindings, FsckPart};
 use self::runs::{RunCell, RunCheck};
 use crate::bucket::{
     AttributeEntries, AuditedKey, Deleter, DescriptorStore, FormatGate, HeadIndex, HeadStore, LogServers, LogStores,
-    SnapshotQuery, StoredHead, check_later_packs,
+    SnapshotQuery, StoredHead, check_later_packs, describe_lost_head,
 };
 use crate::error::{EngineError, Result};
 use crate::packs::PackStore;
@@ -173,6 +175,10 @@ impl Checker<'_> {
         let AuditedKey { key, next_key, .. } = row;
         let check_head = async {
             let stored = self.fsck.heads.read_head(REQUESTER, key).await;
+            // As for an absent head, only its packs or pins make the loss of a deleted one a problem.
+            if row.listed_indexes.contains(&IndexKind::Deleted) && stored == Err(describe_lost_head(key)) {
+                return Ok(FsckReport::default());
+            }
             if stored != Ok(None) || row.is_unfinished {
                 self.findings.lock().add_key(key);
             }

@@ -47,6 +47,14 @@ impl GcContext<'_> {
         self.charge_operations(1).await;
         let snapshot_ids = collect_snapshot_ids(head);
         let mut references = self.collector.heads.list_references(self.get_requester(), head.id, &snapshot_ids).await;
+        // Rule `KeepPacksOfLaterVersion`.
+        if references.is_imported && head.was_never_live {
+            return Err(EngineError::Damaged(format!(
+                "{} is older than the end of its import: put the newest head back, or delete {} to give up that disk",
+                HeadStore::format_key(key),
+                keys::format_import_marker_key(head.id)
+            )));
+        }
         if !references.head_keys.is_empty() {
             references.head_keys.insert(key.clone());
             if self.find_only_owner(head.id, references.head_keys).await?.is_some() && !head.is_pin_needed() {

@@ -138,11 +138,21 @@ impl HeadCreator {
                 },
             };
             let key = DiskKey { name: name.clone(), incarnation };
-            let stored = self.heads.create_head(requester, key, head.clone()).await?.into_current();
+            let stored = self.create_head(key, head.clone()).await?;
             if stored.head.state == DiskState::Live || stored.head.id == head.id {
                 return Ok(stored);
             }
         }
+    }
+
+    /// Returns the newest known version of the head at `key`, which is a tombstone of `head` if that has been cancelled.
+    async fn create_head(&self, key: DiskKey, head: Head) -> Result<StoredHead> {
+        let disk_id = head.id;
+        let stored = self.heads.create_head(Class::Control.into(), key, head).await?.into_current();
+        if (stored.head.id, stored.head.state) == (disk_id, DiskState::Deleted) {
+            self.collector.request_collection(&stored.key);
+        }
+        Ok(stored)
     }
 
     /// Reserves `name`, and commits an empty disk once the index has it. Returns its first live version, which
@@ -183,13 +193,7 @@ impl HeadCreator {
     ) -> Result<Option<Reservation<'a>>> {
         let (requester, disk_id) = (Class::Control.into(), head.id);
         let key = DiskKey { name: name.clone(), incarnation: 0 };
-        // Rule `KeepKeyOfIndexedHead`: once a reservation has the key of a lost head, nothing shows the loss.
-        let write = pin!(async {
-            match self.heads.is_key_used(requester, &key).await {
-                true => Ok(None),
-                false => self.heads.create_head(requester, key.clone(), head).await.map(Some),
-            }
-        });
+        let write = pin!(self.create_head(key, Head { is_key_unchecked: true, ..head }));
         let (write, is_newest) =
             match select(write, self.heads.is_first_incarnation_newest(requester, name).boxed()).await {
                 Either::Left(outputs) => outputs,
@@ -199,9 +203,8 @@ impl HeadCreator {
             };
         let stored = match write {
             // A later incarnation does not depend on the first.
-            Ok(None) | Err(EngineError::Damaged(_)) => return Ok(None),
-            Ok(Some(write)) => write.into_current(),
-            Err(error) => return Err(error),
+            Err(EngineError::Damaged(_)) => return Ok(None),
+            result => result?,
         };
         Ok((stored.head.id == disk_id).then_some(Reservation { stored, is_newest }))
     }

@@ -205,8 +205,15 @@ impl DiskManager {
         let mut stored = self.release_for_edit(name, options).await?;
         let requester = Class::Control.into();
         loop {
-            let current = match self.heads.try_load_snapshots(requester, stored, query).await? {
+            let current = match self.heads.try_load_snapshots(requester, stored.clone(), query).await? {
                 SnapshotLoad::Superseded(current) => current,
+                // A repeated request reports the swap of the first, which a crash of the store may have left partial.
+                SnapshotLoad::Loaded(loaded)
+                    if matches!(apply_edit(&loaded), Err(EngineError::AlreadyExists(_) | EngineError::NotFound(_)))
+                        && !Box::pin(self.heads.complete_head(requester, &stored)).await =>
+                {
+                    loaded
+                }
                 SnapshotLoad::Loaded(loaded) => {
                     let keep_head = || options.is_swap_required.then(|| loaded.head.clone());
                     let Some(mut head) = apply_edit(&loaded)?.or_else(keep_head) else { return Ok(loaded) };

@@ -1,7 +1,7 @@
 //! Forks: disks that start from another disk's snapshot and share its packs.
 //!
-//! A fork takes five round trips. It checks that no index has its key while it reads the parent, reserves that key, creates
-//! its pin, confirms that the snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
+//! A fork takes four round trips. It reserves its key while it reads the parent, creates its pin,
+//! confirms that the snapshot is not marked, and commits its head. GC sees the mark and then lists the pins, so one of the two sees the
 //! other. The head precedes the pin, so GC never has to conclude anything from an absent head.
 
 mod inherited_snapshots;

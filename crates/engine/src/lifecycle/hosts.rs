@@ -84,12 +84,22 @@ impl DiskManager {
         self.descriptors.read_descriptor(Class::Control, self.logs.wait_for_active().await.id).await.map(drop)
     }
 
-    /// Returns this host's log, and whether the bucket has the log `other_id`. Descriptors are never deleted, so a copy of
-    /// the bucket has exactly the logs that began before it was made, and its own.
-    pub async fn compare_log(&self, other_id: Option<LogId>) -> (LogId, bool) {
-        let own_id = self.logs.wait_for_active().await.id;
-        let Some(other_id) = other_id.filter(|id| *id != own_id) else { return (own_id, true) };
-        (own_id, self.descriptors.has_descriptor(other_id).await)
+    /// Returns this host's log with the number of its last heartbeat.
+    pub async fn get_last_heartbeat(&self) -> (LogId, u64) {
+        let log = self.logs.wait_for_active().await;
+        (log.id, log.get_heartbeat_number())
+    }
+
+    /// Returns whether the bucket has had the heartbeat `number` of the log `log_id`. Descriptors are never deleted, so a
+    /// copy of the bucket has exactly the heartbeats that preceded it, and those of its own hosts.
+    pub async fn has_heartbeat(&self, log_id: LogId, number: u64) -> bool {
+        if log_id == self.logs.wait_for_active().await.id {
+            return true;
+        }
+        match self.descriptors.read_descriptor(Class::Control, log_id).await {
+            Ok(stored) => !crate::protocol::descriptor::lacks_heartbeat(&stored.descriptor, number),
+            Err(_) => self.descriptors.has_descriptor(log_id).await,
+        }
     }
 
     /// Returns what [`Self::write_cordon`] last stored under this host's name.

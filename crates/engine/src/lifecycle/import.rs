@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
@@ -66,12 +67,16 @@ impl DiskManager {
     pub async fn begin_tenant_import(&self, name: &DiskName, size: u64, tenant: Option<&TenantName>) -> Result<Import> {
         check_disk_size(size)?;
         let tenant = self.creator.resolve_tenant(tenant, None).await?;
-        let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant.clone());
-        let (id, admission) = (head.id, Admission::new(&self.quotas, name));
-        admission.reserve_amount(head.get_tenant_name(), QuotaAmount::from_disk(size)).await?;
-        let result = self.creator.claim_name(name, head).await;
-        admission.finish(result.as_ref().map(|stored| stored.head.id == id));
-        let stored = result?;
+        let admission = Admission::new(&self.quotas, name);
+        admission.reserve_amount(tenant.as_ref().map(|tenant| &tenant.name), QuotaAmount::from_disk(size)).await?;
+        let claim_name = || async {
+            let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant.clone());
+            let (id, stored) = (head.id, self.creator.claim_name(name, head).await?);
+            Ok((stored.head.state != DiskState::Deleted).then_some((id, stored)))
+        };
+        let result = self.creator.repeat_attempt(|| claim_name().boxed()).await;
+        admission.finish(result.as_ref().map(|(id, stored)| stored.head.id == *id));
+        let (id, stored) = result?;
         if stored.head.id != id {
             return Err(EngineError::AlreadyExists(format!("disk {name} already exists")));
         }
@@ -164,6 +169,9 @@ impl Import {
         let publish = |head: &mut Head| protocol::head::finish_import(head, manifest.clone());
         self.swap_head(&mut state, publish).await?;
         self.collect_if_cancelled(&state.stored);
+        if state.stored.head.id == self.id && !state.stored.head.was_never_live {
+            self.manager.heads.write_import_marker(Class::Control.into(), self.id).await;
+        }
         // The swap may have landed without a response, and other requests may have deleted the disk since.
         match state.stored.head.state {
             DiskState::SoftDeleted | DiskState::Moved => Ok(self.info.clone()),

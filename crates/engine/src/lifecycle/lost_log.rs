@@ -12,6 +12,7 @@ use super::release::ReleaseOptions;
 use crate::bucket::{HeadWrite, StoredHead};
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
+use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::{clear_recovered_holder, end_attachment, record_discard};
 use crate::takeover::{DamagePolicy, Goal, TakeoverRequest};
 use crate::util::request_scope::{check_request_scope, run_until_request_end, wait_for_request_end};
@@ -142,12 +143,19 @@ impl DiskManager {
                     () = wait_for_request_end() => Err(EngineError::Expired),
                 }
             };
+            let find_newest_generation = async {
+                let parts = match descriptor.floors.is_empty() || is_replacement_descriptor(&descriptor) {
+                    true => &self.recoverer.find_lost_parts(log_id, &descriptor).await,
+                    false => &descriptor,
+                };
+                self.recoverer.find_newest_generation(log_id, parts, &head).await
+            };
             // For the report. A salvage that stalls leaves the checkpoint, as the worst result of a discard.
             let salvage = (!is_loss_accepted).then(|| self.recoverer.salvage_disk(log_id, &descriptor, &stored));
             let mut salvage = Box::pin(maybe_done(OptionFuture::from(salvage)));
             let (newest_generation, is_recovered) = tokio::select! {
                 biased;
-                results = join(self.recoverer.find_newest_generation(log_id, &descriptor, &head), retry) => results,
+                results = join(find_newest_generation.boxed(), retry) => results,
                 never = salvage.as_mut().then(|()| pending::<Infallible>()) => match never {},
             };
             if is_recovered? || is_retried && self.heads.read_live_head(requester, name).await?.etag != stored.etag {

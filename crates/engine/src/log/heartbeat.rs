@@ -29,6 +29,9 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
         let descriptor = prepare_descriptor(writer, log, &stored.descriptor);
         log.dispatch_records();
         let (started_at, first_sent_at) = (Instant::now(), writer.environment.get_boot_time());
+        if log.has_hidden_takeover().await {
+            return;
+        }
         match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
             Ok(DescriptorWrite::Written(written)) => stored = written,
             Ok(DescriptorWrite::Conflict(_)) => return,

@@ -60,6 +60,7 @@ pub(crate) struct Log {
     environment: Arc<dyn Environment>,
     counters: Arc<Counters>,
     descriptors: Arc<DescriptorStore>,
+    slots: Arc<SlotStore>,
     uploads: Arc<UploadScheduler>,
     /// Locked before any other field.
     queue: Mutex<LogQueue>,
@@ -362,6 +363,7 @@ pub(crate) async fn run_logs(writer: Arc<LogWriter>) {
             environment: writer.environment.clone(),
             counters: writer.counters.clone(),
             descriptors: writer.descriptors.clone(),
+            slots: writer.slots.clone(),
             uploads: writer.store.uploads().clone(),
             main: Arc::new(MainBucket::new(config)),
             fast_tier: writer.create_fast_tier(this),

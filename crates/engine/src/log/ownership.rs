@@ -14,7 +14,7 @@ use wakedisk_store::{Class, Direction};
 use super::confirmations::{Confirmations, RequestNumber};
 use super::destination::{FALLBACK_DELAY, FastTier};
 use super::{Log, LogWriter};
-use crate::bucket::SwapHistory;
+use crate::bucket::{SlotId, SwapHistory};
 use crate::protocol::Lease;
 use crate::util::token_bucket::TokenBucket;
 
@@ -137,6 +137,11 @@ impl Log {
         self.sealed.run_until_cancelled(history.wait_for(|history| history.sent_at > started_at)).await.is_some()
     }
 
+    /// Returns the `swap_count` of the last heartbeat that is known to have succeeded.
+    pub fn get_heartbeat_number(&self) -> u64 {
+        self.published.borrow().swap_count
+    }
+
     /// Returns the boot time since which this host's heartbeats have succeeded without a gap.
     pub fn get_healthy_since(&self) -> Option<Duration> {
         let heartbeats = self.ownership.heartbeats.lock();
@@ -149,11 +154,23 @@ impl Log {
         self.environment.get_boot_time() > sent_at + self.config.heartbeat_interval * 3 / 2
     }
 
+    /// Returns whether a seal shows a takeover that the descriptor may not show. If a store accepts a swap of an absent key, a
+    /// late heartbeat makes a deleted descriptor `Active` again. Sends no request on other stores, or while the leases are valid.
+    pub(super) async fn has_hidden_takeover(&self) -> bool {
+        if !self.slots.get_store().capabilities().swaps_absent_keys || self.has_valid_leases() {
+            return false;
+        }
+        let end = self.main.lanes.lock().iter_ends().next().unwrap_or(0);
+        let is_seal = |slot| self.slots.find_seal(Class::Heartbeat, self.id, SlotId { lane: 0, slot });
+        // A commit may be in flight.
+        Box::pin(futures::future::join(is_seal(end), is_seal(end + 1))).await != (false, false)
+    }
+
     /// Rule `ReadDescriptorWithoutLease`. Returns true if no takeover had begun before this call.
     pub async fn confirm_active_descriptor(&self, copy_count: usize) -> bool {
         let read = self.descriptors.read_hedged_descriptor(Class::Commit, self.id, copy_count);
-        let stored = self.sealed.run_until_cancelled(read).await;
-        let is_active = matches!(stored, Some(Ok(stored)) if stored.descriptor.state == LogState::Active);
+        let results = self.sealed.run_until_cancelled(futures::future::join(read, self.has_hidden_takeover())).await;
+        let is_active = matches!(results, Some((Ok(stored), false)) if stored.descriptor.state == LogState::Active);
         if !is_active {
             self.mark_sealed();
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_format::{
     AttachmentId, BucketId, Claim, FORMAT_VERSION, Features, HeadGenerations, Invariants, LaneGroup, LogDescriptor,
-    LogState, RecoveryOutcome, ServerGroup,
+    LogState, LogStoreAddress, RecoveryOutcome, ServerGroup,
 };
 
 use super::{Violation, check_rule};
@@ -16,6 +16,12 @@ pub(crate) const LOST_CHECKPOINT_TABLE: u64 = u64::MAX;
 /// Returns whether `descriptor` has replaced a lost one, so that the log's stores and lane groups are unknown.
 pub(crate) fn is_replacement_descriptor(descriptor: &LogDescriptor) -> bool {
     descriptor.checkpoint_table == Some(LOST_CHECKPOINT_TABLE)
+}
+
+/// Returns whether `descriptor` shows that its log never had the heartbeat with `swap_count`.
+pub(crate) fn lacks_heartbeat(descriptor: &LogDescriptor, swap_count: u64) -> bool {
+    descriptor.swap_count < swap_count && !is_replacement_descriptor(descriptor)
+        || (1..=swap_count).contains(&descriptor.sealing_swap_count)
 }
 
 /// Returns `descriptor` without its lanes and groups, for the replay of its archive. The result must not be stored.
@@ -30,8 +36,10 @@ pub(crate) fn copy_with_sources(
     checkpoint_table: Option<u64>,
     bucket_id: BucketId,
     server_groups: Vec<ServerGroup>,
+    (log_stores, lane_groups): (Vec<LogStoreAddress>, Vec<LaneGroup>),
 ) -> LogDescriptor {
-    LogDescriptor { checkpoint_table, bucket_id: Some(bucket_id), server_groups, ..descriptor.clone() }
+    let bucket_id = Some(bucket_id);
+    LogDescriptor { checkpoint_table, bucket_id, server_groups, log_stores, lane_groups, ..descriptor.clone() }
 }
 
 /// What a host advertises in each version of its descriptor.
@@ -45,6 +53,9 @@ pub(crate) struct HostStatus {
 /// Makes `new` the version that follows `old`. Rule `UseUniqueSwapBodies`.
 pub(crate) fn prepare_swap(old: &LogDescriptor, new: &mut LogDescriptor, nonce: u64) -> Result<(), Violation> {
     (new.swap_count, new.nonce) = (old.swap_count + 1, nonce);
+    if old.state == LogState::Active && new.state != LogState::Active {
+        new.sealing_swap_count = new.swap_count;
+    }
     check_transition(old, new)?;
     check_rule(new.check_invariants().is_ok(), "the new version satisfies the invariants of its format")
 }
@@ -189,7 +200,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             (allowed.awake_disk_count, allowed.is_draining) = (new.awake_disk_count, new.is_draining);
         }
         (LogState::Active, LogState::Sealing) => {
-            allowed.evicted_attachment = new.evicted_attachment;
+            (allowed.evicted_attachment, allowed.sealing_swap_count) = (new.evicted_attachment, new.sealing_swap_count);
             allowed.other_evicted_attachments.clone_from(&new.other_evicted_attachments);
         }
         (LogState::Sealing, LogState::Sealing) => {

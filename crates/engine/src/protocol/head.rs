@@ -38,6 +38,7 @@ pub(crate) fn prepare_swap(old: &Head, new: &mut Head, nonce: u64) {
         _ => new.swap_count,
     };
     new.was_never_live = (old.was_never_live || old.state == DiskState::Creating) && new.state != DiskState::Live;
+    new.is_key_unchecked = false;
     new.has_never_had_snapshot &= old.has_never_had_snapshot && new.count_snapshots() == 0;
     // A discard of flushes describes its own release.
     if let Some(reason) = find_release_reason(old, new).filter(|_| new.last_holder != describe_discard(old)) {

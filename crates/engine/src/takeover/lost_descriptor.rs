@@ -1,17 +1,26 @@
 //! Logs whose descriptor is missing or damaged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::time::sleep;
-use wakedisk_format::{LANES_PER_RANGE, LogDescriptor, LogId, LogState, ServerGroup, ServerMember};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use wakedisk_format::{
+    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogId, LogState, LogStoreAddress, ServerGroup,
+    ServerMember, get_first_lane,
+};
 use wakedisk_store::Class;
 
 use super::{Goal, Recoverer, TakeoverRequest};
+use crate::bucket::SlotId;
 use crate::config::{EngineConfig, SERVER_LEASE_DURATION};
 use crate::error::Result;
 use crate::protocol::descriptor::{HostStatus, LOST_CHECKPOINT_TABLE, copy_with_sources, open_log};
 use crate::util::request_scope::check_request_scope;
+
+/// A log store whose listing takes longer counts as lost, as a silent one does in any salvage.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Recoverer {
     /// Replaces a descriptor that stays lost by one that lists all the log's disks as damaged.
@@ -46,9 +55,10 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns the replacement `descriptor` with the log's newest checkpoint table, and with its streams on this host's log
-    /// servers. Those prove nothing, so the result is only for a salvage, and must not be stored.
-    pub(super) async fn find_lost_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> LogDescriptor {
+    /// Returns the replacement `descriptor` with the log's newest checkpoint table, and with its streams and lanes in the log
+    /// servers and log stores of this host and of the other listed hosts. Those prove nothing, so the result is only for a
+    /// salvage, and must not be stored.
+    pub async fn find_lost_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> LogDescriptor {
         let (streams, _) = self.list_log_streams(log_id, descriptor).await;
         let numbers = BTreeSet::from_iter(streams.iter().map(|listed| listed.summary.stream.group_number));
         let create_member =
@@ -61,6 +71,51 @@ impl Recoverer {
             table_number,
             self.config.bucket_id,
             numbers.into_iter().map(create_group).collect(),
+            self.find_lane_groups(log_id).await,
         )
     }
+
+    /// Returns the first set of log stores that has lane groups of the log, with those groups.
+    async fn find_lane_groups(&self, log_id: LogId) -> (Vec<LogStoreAddress>, Vec<LaneGroup>) {
+        let list_slots = async |address: &LogStoreAddress| {
+            let slots = &self.log_stores.connect(address).ok()?.slots;
+            timeout(LISTING_TIMEOUT, slots.list_slots(Class::Recovery, log_id, usize::MAX)).await.ok()
+        };
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let logs = join_all(log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id))).await;
+        let mut other_sets =
+            BTreeSet::from_iter(logs.into_iter().flatten().flatten().map(|log| log.descriptor.log_stores));
+        other_sets.remove(&self.config.log_stores);
+        for addresses in [self.config.log_stores.clone()].into_iter().chain(other_sets) {
+            let listings = join_all(addresses.iter().map(&list_slots)).await;
+            let groups = build_lane_groups(listings.into_iter().flatten().flatten());
+            if !groups.is_empty() {
+                return (addresses, groups);
+            }
+        }
+        Default::default()
+    }
+}
+
+/// Returns a mirrored group for each one that has any of `slots`. The first slot of each lane is its floor.
+fn build_lane_groups(slots: impl Iterator<Item = SlotId>) -> Vec<LaneGroup> {
+    let mut floors_by_group: BTreeMap<u32, BTreeMap<usize, u64>> = BTreeMap::new();
+    for SlotId { lane, slot } in slots.filter(|id| id.lane >= LANES_PER_RANGE) {
+        let Ok(number) = u32::try_from((lane / LANES_PER_RANGE - 1) / LOG_STORE_COUNT) else { continue };
+        let floor = floors_by_group.entry(number).or_default().entry(lane).or_insert(slot);
+        *floor = slot.min(*floor);
+    }
+    let build_group = |(number, floors): (u32, BTreeMap<usize, u64>)| {
+        let lane_count = floors.keys().map(|lane| lane % LANES_PER_RANGE + 1).max().unwrap_or(1);
+        let first_lanes = (0..LOG_STORE_COUNT).map(|member| get_first_lane(number, member));
+        let lanes = first_lanes.flat_map(|first_lane| first_lane..first_lane + lane_count);
+        LaneGroup {
+            number,
+            members: (0..).take(LOG_STORE_COUNT).collect(),
+            floors: lanes.map(|lane| floors.get(&lane).copied().unwrap_or(0)).collect(),
+            ends: Vec::new(),
+            is_mirrored: true,
+        }
+    };
+    floors_by_group.into_iter().map(build_group).collect()
 }

@@ -1,5 +1,6 @@
 //! The move of a key store to another address, or to another cluster.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::future::try_join_all;
@@ -178,6 +179,25 @@ impl TenantAdmin {
             }
         }
         Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
+    }
+
+    /// Returns whether the key store has no owner. Release 0.5.0 may then have used keys that the main bucket does not record.
+    pub(crate) async fn has_unrecorded_keys(&self) -> Result<bool> {
+        let key_store = &self.keys.get_stores()?.key_store;
+        Ok(key_store.read_value::<KeyStoreOwner>(KEY_STORE_OWNER_KEY, COMMAND_TIMEOUT).await?.is_none())
+    }
+
+    /// Returns the ids of the keys that the key store has for `name`, or `None` if that tenant has been destroyed.
+    pub(crate) async fn read_key_ids(&self, name: &TenantName) -> Result<Option<BTreeSet<KeyId>>> {
+        let stores = self.keys.get_stores()?;
+        if stores.read_marker(name).await?.is_some_and(|marker| marker.is_destroyed) {
+            return Ok(None);
+        }
+        let Some(record) = stores.key_store.read_tenant(name, COMMAND_TIMEOUT).await? else {
+            return Ok(Some(BTreeSet::new()));
+        };
+        let ids = stores.unwrap_current_keys(name, None, &record)?.iter().map(|key| key.id()).collect();
+        Ok((record.state != TenantState::Destroyed).then_some(ids))
     }
 
     /// Fails while a host runs whose commands change the key store without the markers.

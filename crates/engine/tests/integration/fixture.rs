@@ -200,7 +200,7 @@ impl Cluster {
     /// Lets a new disk take the key of a lost head, as release 0.5.0 did in spite of these entries.
     pub fn remove_index_entries(&self, name: &str) {
         let keys = ["live", "deleted"].into_iter().flat_map(|index| self.store.list_keys(&format!("{index}/{name}/")));
-        keys.for_each(|key| self.store.set_object(&key, None));
+        keys.chain([format!("used/{name}")]).for_each(|key| self.store.set_object(&key, None));
     }
 
     pub fn count_objects(&self, prefix: &str) -> usize {

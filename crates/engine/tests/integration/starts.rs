@@ -37,21 +37,21 @@ async fn count_requests<T>(host: &Host, operation: impl Future<Output = T>) -> (
 }
 
 #[tokio::test(start_paused = true)]
-async fn fork_with_wake_has_its_first_block_after_five_round_trips() {
+async fn fork_with_wake_has_its_first_block_after_four_round_trips() {
     let cluster = Cluster::with_cache(64 << 20);
     let (host, image) = start_cold_host(&cluster).await;
     let start = async {
         let (_, disk) = host.engine.fork_and_wake_disk(specify_fork("fork", Some("base"))).await.unwrap();
         disk.unwrap().read(0, 4096).await.unwrap()
     };
-    assert_eq!(count_requests(&host, start).await, (image.get_block(0), [5, 0]));
+    assert_eq!(count_requests(&host, start).await, (image.get_block(0), [4, 0]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn wake_after_a_fork_or_a_sleep_on_the_same_host_takes_one_round_trip() {
     let cluster = Cluster::with_cache(64 << 20);
     let (host, image) = start_cold_host(&cluster).await;
-    assert_eq!(count_requests(&host, host.create_fork("fork", "parent", "base")).await.1, [5, 0]);
+    assert_eq!(count_requests(&host, host.create_fork("fork", "parent", "base")).await.1, [4, 0]);
     for _ in 0..2 {
         let start = async { host.wake_disk("fork").await.read(0, 4096).await.unwrap() };
         assert_eq!(count_requests(&host, start).await, (image.get_block(0), [1, 0]));
@@ -60,7 +60,7 @@ async fn wake_after_a_fork_or_a_sleep_on_the_same_host_takes_one_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn running_disk_is_snapshotted_in_two_round_trips_and_forked_in_five() {
+async fn running_disk_is_snapshotted_in_two_round_trips_and_forked_in_four() {
     let cluster = Cluster::with_cache(64 << 20);
     let (host, mut image) = start_cold_host(&cluster).await;
     let disk = host.wake_disk("parent").await;
@@ -69,7 +69,7 @@ async fn running_disk_is_snapshotted_in_two_round_trips_and_forked_in_five() {
     assert_eq!(count_requests(&host, host.create_snapshot("parent", "running")).await.1, [2, 0]);
     image.write_blocks(&disk, [2]).await;
     let (result, counts) = count_requests(&host, host.engine.fork_and_wake_disk(specify_fork("fork", None))).await;
-    assert_eq!(counts, [5, 0]);
+    assert_eq!(counts, [4, 0]);
     image.assert_equal(&result.unwrap().1.unwrap()).await;
     host.process.crash();
     cluster.assert_content("fork", &image).await;

@@ -116,3 +116,68 @@ async fn listed_commit_that_reads_lack_is_blamed_on_the_store() {
     peer.connection.clear_interceptor();
     cluster.assert_content("disk", &image).await;
 }
+
+/// Has MD5s as ETags. Until the next PUT of the key of `old_version`, every other GET of it returns that version.
+struct PartialVersionBackend {
+    connection: Arc<Connection>,
+    old_version: Arc<Mutex<Option<(String, Bytes)>>>,
+    read_count: AtomicU64,
+}
+
+fn compute_md5_etag(bytes: &[u8]) -> ETag {
+    ETag(format!("{:x}", md5::compute(bytes)))
+}
+
+#[async_trait]
+impl Backend for PartialVersionBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
+        let object = self.connection.get(key, range).await?;
+        if !key.starts_with("heads/") {
+            return Ok(object);
+        }
+        let old_version = self.old_version.lock().clone().filter(|(old_key, _)| old_key == key);
+        let old_version = old_version.filter(|_| self.read_count.fetch_add(1, Relaxed) % 2 == 1);
+        let bytes = old_version.map_or(object.bytes, |(_, bytes)| bytes);
+        Ok(Object { etag: compute_md5_etag(&bytes), bytes })
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> Result<ETag, StoreError> {
+        let (PutCondition::Matches(etag), true) = (&condition, key.starts_with("heads/")) else {
+            return self.connection.put(key, body, condition).await;
+        };
+        let (current, new_etag) = (self.connection.get(key, None).await?, compute_md5_etag(&body.concat()));
+        if compute_md5_etag(&current.bytes) != *etag {
+            return Err(StoreError::PreconditionFailed);
+        }
+        self.connection.put(key, body, PutCondition::Matches(current.etag)).await?;
+        self.old_version.lock().take_if(|(old_key, _)| old_key == key);
+        Ok(new_etag)
+    }
+
+    async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
+        self.connection.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.connection.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_request_completes_the_partial_swap_that_it_reports() {
+    let (cluster, key, [name, snapshot]) =
+        (Cluster::default(), "heads/disk/00000000", ["disk", "base"].map(parse_name));
+    let crashed_host = cluster.start_host().await;
+    crashed_host.create_filled_disk("disk", 1).await;
+    let old_version = Arc::new(Mutex::new(Some((key.to_owned(), cluster.store.get_object(key).unwrap()))));
+    crashed_host.create_snapshot("disk", "base").await;
+    crashed_host.process.crash();
+    let wrap_connection =
+        |connection| Arc::new(PartialVersionBackend { connection, old_version, read_count: 0.into() }) as _;
+    let host = cluster.start_host_with_backend(wrap_connection, |config| config.read_hedge_count = 1).await;
+    let result = host.engine.create_snapshot(&name, &snapshot).await;
+    assert!(matches!(result, Err(wakedisk_engine::EngineError::AlreadyExists(_))), "{result:?}");
+    for _ in 0..2 {
+        assert_eq!(host.engine.list_snapshots(&name).await.unwrap().len(), 1);
+    }
+}

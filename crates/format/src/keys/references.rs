@@ -5,6 +5,7 @@ use crate::{DiskId, DiskKey, PinId};
 
 pub const REFERENCES_PREFIX: &str = "references/";
 pub const PINS_PREFIX: &str = "pins/";
+pub const IMPORT_MARKER_NAME: &str = "imported";
 
 pub fn format_references_prefix(disk_id: DiskId) -> String {
     format!("{REFERENCES_PREFIX}{disk_id}/")
@@ -28,6 +29,11 @@ pub fn format_head_reference_keys(disk_id: DiskId, source: &DiskKey, destination
     let prefix = format_references_prefix(disk_id);
     [("from", source), ("to", destination)]
         .map(|(role, key)| format!("{prefix}{role}-{:08x}-{}", key.incarnation, key.name))
+}
+
+/// The marker shows that the import of `disk_id` has been committed.
+pub fn format_import_marker_key(disk_id: DiskId) -> String {
+    format_references_prefix(disk_id) + IMPORT_MARKER_NAME
 }
 
 pub fn parse_head_reference_key(key: &str) -> Option<DiskKey> {

@@ -29,6 +29,7 @@ define_message!(Head => HeadMessage {
     #[prost(uint64, tag = "42")] retention_millis: u64,
     #[prost(message, optional, tag = "43")] destination: Option<DiskKeyMessage>,
     #[prost(message, optional, tag = "44")] reservation: Option<ReservationMessage>,
+    #[prost(bool, tag = "45")] is_key_unchecked: bool,
     #[prost(message, optional, tag = "16")] parent: Option<ParentMessage>,
     #[prost(fixed64, tag = "17")] restore_nonce: u64,
     #[prost(message, optional, tag = "18")] suspended_by: Option<HolderMessage>,

@@ -23,6 +23,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint32, tag = "14")] host_format_version: u32,
     #[prost(bool, tag = "15")] is_gc_disabled: bool,
     #[prost(uint64, tag = "70")] reattach_timeout_milliseconds: u64,
+    #[prost(uint64, tag = "230")] sealing_swap_count: u64,
     #[prost(message, repeated, tag = "20")] log_stores: Vec<LogStoreMessage>,
     #[prost(message, repeated, tag = "21")] lane_groups: Vec<LaneGroupMessage>,
     #[prost(uint64, optional, tag = "40")] checkpoint_table: Option<u64>,

@@ -8,7 +8,8 @@ use prost::Message;
 
 use crate::{
     AttachmentId, BucketFormat, BucketId, ClusterId, ClusterIdentity, CordonState, DiskId, DiskKey, DiskName, Features,
-    FormatError, HolderBatch, Location, LogId, LogMarker, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
+    FormatError, HeadEntry, HolderBatch, Location, LogId, LogMarker, Marker, PackId, PackPosition, SnapshotId,
+    StreamIncarnation,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -153,6 +154,12 @@ define_message!(LogMarker => LogMarkerMessage {
 
 define_message!(HolderBatch => HolderBatchMessage {
     #[prost(string, repeated, tag = "1")] disk_names: Vec<String>,
+});
+
+type IdBytes = Vec<u8>;
+
+define_message!(HeadEntry => HeadEntryMessage {
+    #[prost(bytes = "vec", optional, tag = "1")] disk_id: Option<IdBytes>,
 });
 
 define_message!(CordonState => CordonStateMessage {

@@ -13,13 +13,14 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio_util::sync::CancellationToken;
 use wakedisk_api::{ApiError, ErrorKind, IoTotals, Limits};
-use wakedisk_engine::{AttachmentId, Disk, DiskInfo, DiskName, Engine, LogId, RequestScope, check_tenant};
+use wakedisk_engine::{AttachmentId, Disk, DiskId, DiskInfo, DiskName, Engine, LogId, RequestScope, check_tenant};
 use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
 
 use crate::cluster::cordon::Cordon;
 use crate::config::DaemonConfig;
 use crate::error::{HostError, HostResult};
+use crate::export::limiter::Debt;
 use crate::export::metered_device::MeteredDevice;
 use crate::export::rate_quotas::RateQuotas;
 use crate::export::{Export, Phase};
@@ -29,6 +30,7 @@ use crate::sockets::{ClientState, DetachedSocket, ExportDescription, SocketOptio
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FINAL_TOTALS_COUNT: usize = 8192;
+const MAX_RATE_DEBT_COUNT: usize = 8192;
 
 /// Owns every [`Export`]. An export changes its phase only inside [`Self::run_exclusively`], or when its disk is lost.
 pub struct Exports {
@@ -55,6 +57,8 @@ pub struct Exports {
     pub metrics: Arc<Metrics>,
     /// Those of the attachments that this host has recently put to sleep.
     final_totals: Cache<AttachmentId, IoTotals>,
+    /// What the last attachment of each disk on this host owes to its rate limits.
+    rate_debts: Cache<DiskId, Debt>,
     state: Mutex<State>,
 }
 
@@ -115,6 +119,7 @@ impl Exports {
             cordon: Arc::default(),
             rate_quotas: RateQuotas::default(),
             final_totals: Cache::new(MAX_FINAL_TOTALS_COUNT),
+            rate_debts: Cache::new(MAX_RATE_DEBT_COUNT),
             predecessor_log_id: Mutex::default(),
             incoming_attachments: Mutex::default(),
             state: Mutex::default(),
@@ -206,6 +211,9 @@ impl Exports {
         if let ExportSource::Resumption(client) | ExportSource::Adoption(client, _) = &source {
             device.restore_client_state(*client);
             device.add_earlier_totals(None);
+        }
+        if let Some((_, debt)) = self.rate_debts.remove(&disk.id()) {
+            device.limiter.inherit_debt(debt);
         }
         self.rate_quotas.attach_device(&device);
         let is_resumption = matches!(source, ExportSource::Resumption(_));
@@ -325,7 +333,11 @@ impl Exports {
     /// Returns false if `export` has been removed or replaced already.
     pub fn remove_export(&self, export: &Arc<Export>) -> bool {
         let (exports, name) = (&mut self.state.lock().exports, export.disk().name());
-        exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export)) && exports.remove(name).is_some()
+        let is_current = exports.get(name).is_some_and(|current| Arc::ptr_eq(current, export));
+        if is_current && let Some(debt) = export.device.limiter.get_debt() {
+            self.rate_debts.insert(export.disk().id(), debt);
+        }
+        is_current && exports.remove(name).is_some()
     }
 
     /// Grows the disk `name`, and tells its guest if it is awake on this host.

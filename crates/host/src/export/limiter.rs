@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use az::SaturatingAs;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -42,7 +43,12 @@ impl Drop for BypassGuard<'_> {
     }
 }
 
+/// What an attachment that has ended still owes.
+#[derive(Clone)]
+pub struct Debt(State);
+
 /// The part of a horizon that was charged before the latest change of its limit.
+#[derive(Clone)]
 struct CarriedDebt {
     end: Instant,
     /// The rate at which it is paid, which is the highest since it was charged.
@@ -61,6 +67,7 @@ impl CarriedDebt {
     }
 }
 
+#[derive(Clone)]
 struct State {
     limits: Limits,
     /// When the requests charged so far would have finished at exactly the IOPS limit.
@@ -71,7 +78,7 @@ struct State {
     carried_bandwidth: CarriedDebt,
     /// When the limits would have admitted the requests of the latest temporary bypass.
     next_bypass_at: Instant,
-    /// Until then, the parents pay for the bypasses of other attachments, and have admitted no request of this one.
+    /// Until then, the limits pay for the bypasses of other attachments, and have admitted no request of this one.
     inherited_debt_end: Instant,
     has_admitted_request: bool,
     /// The delayed requests fail instead of starting.
@@ -101,9 +108,9 @@ impl State {
         self.iops_horizon.max(self.bandwidth_horizon)
     }
 
-    /// Returns when this limiter will owe no more than requests that it has admitted can cause.
-    fn get_excess_debt_end(&self, now: Instant) -> Instant {
-        let mut limit = State::new(self.limits);
+    /// Returns when this limiter will owe no more than requests that it has admitted can cause, if it pays at `rates`.
+    fn get_excess_debt_end(&self, now: Instant, rates: Limits) -> Instant {
+        let mut limit = State::new(rates);
         limit.charge_request(now + MAX_DEBT_DURATION, MAX_PAYLOAD_SIZE);
         now + self.get_horizon().saturating_duration_since(limit.get_horizon())
     }
@@ -161,13 +168,38 @@ impl Limiter {
         if !state.parents.iter().map(Arc::as_ptr).eq(parents.iter().map(Arc::as_ptr)) {
             if !state.has_admitted_request {
                 let now = Instant::now();
-                let debt_ends = parents.iter().map(|parent| parent.state.lock().get_excess_debt_end(now));
-                state.inherited_debt_end = debt_ends.fold(now, Instant::max);
+                let debt_ends = parents.iter().map(|parent| {
+                    let parent = parent.state.lock();
+                    parent.get_excess_debt_end(now, parent.limits)
+                });
+                state.inherited_debt_end = debt_ends.fold(state.inherited_debt_end, Instant::max);
                 state.next_bypass_at = state.inherited_debt_end;
             }
             state.parents = parents;
             self.publish_change(&state);
         }
+    }
+
+    pub fn get_debt(&self) -> Option<Debt> {
+        let state = self.state.lock();
+        (!state.get_delay(Instant::now()).is_zero()).then(|| Debt(State { parents: Arc::default(), ..state.clone() }))
+    }
+
+    /// Makes this new limiter pay the `debt` of the disk's previous attachment, or repeated wakes would lift the limits.
+    pub fn inherit_debt(&self, Debt(mut previous): Debt) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        previous.change_limits(now, state.limits);
+        // A lower limit would make a larger debt look like that of one request.
+        let get_rate = |debt: &CarriedDebt| NonZeroU64::new(debt.rate.saturating_as());
+        let rates = Limits { iops: get_rate(&previous.carried_iops), bandwidth: get_rate(&previous.carried_bandwidth) };
+        let debt_end = previous.get_excess_debt_end(now, rates);
+        *state = State {
+            next_bypass_at: debt_end,
+            inherited_debt_end: debt_end,
+            has_admitted_request: false,
+            is_closed: false,
+            ..previous
+        };
     }
 
     fn publish_change(&self, state: &State) {
@@ -192,8 +224,8 @@ impl Limiter {
         })
     }
 
-    /// Precedes the last bypass of an attachment that ends. If that began while its account was paying for the bypasses
-    /// of others, its requests fail, or repeated sleeps would lift the quota. It has then completed none.
+    /// Precedes the last bypass of an attachment that ends. If that began while its disk or account was paying for the
+    /// bypasses of others, its requests fail, or repeated sleeps would lift the limits. It has then completed none.
     pub fn end_attachment(&self) {
         let mut state = self.state.lock();
         state.is_closed |= !state.has_admitted_request && Instant::now() < state.inherited_debt_end;
@@ -235,6 +267,7 @@ impl Limiter {
         }
         // Holding the queue lets only one request of each disk wait for a parent, so the disks share that equally.
         let (_queue_guard, mut has_waited) = self.wait_for_turn().await;
+        self.check_open()?;
         let parents = self.state.lock().parents.clone();
         for parent in parents.iter() {
             let turn = tokio::select! {
@@ -242,17 +275,18 @@ impl Limiter {
                 turn = parent.wait_for_turn() => Some(turn),
                 () = self.wait_for_bypass() => None,
             };
-            if self.state.lock().is_closed {
-                return Err(BlockError::Closed(
-                    "the disk went to sleep while its account exceeded its quota".to_owned(),
-                ));
-            }
+            self.check_open()?;
             has_waited |= turn.as_ref().is_none_or(|(_, has_waited)| *has_waited);
             // A bypassed request counts too, or repeated sleeps would lift a quota.
             parent.charge_request(byte_count);
         }
         self.state.lock().charge_request(Instant::now(), byte_count);
         Ok(has_waited)
+    }
+
+    fn check_open(&self) -> Result<(), BlockError> {
+        let message = "the disk went to sleep while earlier sleeps still exceeded its rate limit or quota";
+        if self.state.lock().is_closed { Err(BlockError::Closed(message.to_owned())) } else { Ok(()) }
     }
 
     fn is_bypassed(&self) -> bool {

@@ -205,8 +205,8 @@ async fn run_check(
 fn report_capabilities(Capabilities { key_write_interval, swaps_absent_keys }: Capabilities) {
     if swaps_absent_keys {
         tracing::warn!(
-            "the object store ignores If-Match for an absent key: if another tool deletes a head or a log descriptor, a \
-             former holder can create it again and serve stale reads. Upgrade the store"
+            "the object store ignores If-Match for an absent key: if another tool deletes a head, a late \
+             request can create an earlier version of it again. Upgrade the store"
         );
     }
     if !key_write_interval.is_zero() {

@@ -143,7 +143,7 @@ impl Probe<'_> {
         }
     }
 
-    /// Sends one request, since its result only decides a warning.
+    /// Sends one request, since a wrong result matters only if another tool deletes objects.
     pub(super) async fn is_swap_accepted(&self, key: &str, etag: &ETag) -> bool {
         let (key, condition) = (self.get_full_key(key), PutCondition::Matches(etag.clone()));
         matches!(timeout(TIMEOUT, self.backend.put(&key, vec!["absent".into()], condition)).await, Ok(Ok(_)))

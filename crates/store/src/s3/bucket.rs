@@ -125,7 +125,7 @@ impl Bucket {
 
     /// See [`crate::Backend::test_versioning`]. Some stores return a version id although they keep only one version.
     pub async fn test_versioning(&self, key: &str) -> Result<bool, StoreError> {
-        // A bucket whose versioning is suspended keeps its earlier versions. This request may be forbidden or unknown.
+        // A bucket whose versioning is suspended keeps its earlier versions. A store without versioning may not know this request.
         let request = self.build_request(Method::GET, None, &[("versioning", Some(""))]);
         let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
         let (status, document) = (response.status(), String::from_utf8_lossy(response.body()));
@@ -133,6 +133,11 @@ impl Bucket {
             && [">Enabled</Status>", ">Suspended</Status>"].iter().any(|text| document.contains(text))
         {
             return Ok(true);
+        } else if matches!(status.as_u16(), 401 | 403) {
+            return Err(StoreError::Rejected(format!(
+                "GetBucketVersioning returned status {status}, so nothing shows that the bucket has no previous versions; \
+                 grant s3:GetBucketVersioning on it"
+            )));
         } else if status.as_u16() == 429 || status.is_server_error() && status.as_u16() != 501 {
             return Err(StoreError::Unavailable(format!("GetBucketVersioning returned status {status}")));
         }

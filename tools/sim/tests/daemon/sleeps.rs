@@ -305,3 +305,24 @@ async fn disabling_a_tenant_sleeps_only_its_disks_and_keeps_their_unflushed_writ
     holder.client.wake_disk("acme", &Default::default()).await.unwrap();
     assert_eq!(holder.daemon.engine.get_open_disk(&disks[0]).unwrap().read(0, data.len()).await.unwrap(), data);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_sleeps_do_not_lift_the_limits_of_a_disk() {
+    let [host] = start_fast_hosts(&Cluster::default()).await;
+    host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let count_completed_writes = async |iops| {
+        let request = WakeRequest { limits: create_limits(iops), ..WakeRequest::default() };
+        host.client.wake_disk("disk", &request).await.unwrap();
+        let export = host.daemon.exports.get_export(&"disk".parse().unwrap()).unwrap();
+        let writes = futures::future::join_all((0..200).map(|_| export.device.write(0, DATA.into())));
+        // The first step of a sleep. A real socket would also wait for these writes.
+        let (results, ()) = tokio::join!(writes, run_at_step(1, export.close()));
+        host.client.sleep_disk("disk").await.unwrap();
+        results.iter().flatten().count()
+    };
+    for (iops, expected_count) in [(10, 200), (10, 0), (1, 0)] {
+        assert_eq!(count_completed_writes(iops).await, expected_count, "iops={iops}");
+    }
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(count_completed_writes(10).await, 200);
+}

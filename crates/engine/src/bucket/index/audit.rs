@@ -98,14 +98,14 @@ impl HeadIndex {
         let writer = &self.heads.index_writer;
         let Some(stored) = stored else {
             if row.listed_indexes.is_empty() {
-                writer.write_entry(requester, IndexKind::Live, &row.key).await;
+                writer.write_entry(requester, IndexKind::Live, &row.key, None).await;
             }
             return;
         };
         let write_head_entry = async {
             match get_required_index(&stored.head) {
                 Some(kind) if !row.listed_indexes.contains(&kind) => {
-                    writer.write_entry(requester, kind, &row.key).await
+                    writer.write_entry(requester, kind, &row.key, Some(stored.head.id)).await
                 }
                 // The entries only cost listings a read, so a failed removal is left to GC.
                 None if !row.listed_indexes.is_empty() => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use wakedisk_format::keys::{IndexKind, LabelEntry, TenantIndex, format_head_reference_keys};
-use wakedisk_format::{DiskKey, DiskState, Head, Labels, TenantName};
+use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Labels, TenantName};
 use wakedisk_store::Requester;
 
 use super::labels::{build_label_entries, get_label_entries};
@@ -34,9 +34,15 @@ fn list_head_references(StoredHead { key, head, .. }: &StoredHead) -> Vec<String
     head.get_undelete_source().into_iter().flat_map(|source| format_head_reference_keys(head.id, source, key)).collect()
 }
 
+/// Returns the disk id in the body of `object_key`, which is an entry of `stored` in any index but `deleted/`.
+fn get_entry_id(stored: &StoredHead, object_key: &str) -> Option<DiskId> {
+    object_key.starts_with(IndexKind::Live.get_prefix()).then_some(stored.head.id)
+}
+
 impl IndexWriter {
     fn start_entry_write(self: &Arc<Self>, requester: Requester, stored: &mut StoredHead, object_key: String) {
-        stored.entry_writes.insert(object_key.clone(), self.start_write(requester, object_key, true));
+        let write = self.start_write(requester, object_key.clone(), get_entry_id(stored, &object_key), true);
+        stored.entry_writes.insert(object_key, write);
     }
 
     /// Returns once `object_keys`, which are entries of `stored`, are written.
@@ -48,7 +54,7 @@ impl IndexWriter {
     ) {
         let ensure_entry = async |object_key: String| match stored.entry_writes.get(&object_key) {
             Some(write) => write.clone().await,
-            None => self.write_object(requester, &object_key, false).await,
+            None => self.write_head_entry(requester, &object_key, get_entry_id(stored, &object_key), false).await,
         };
         join_all(object_keys.map(&ensure_entry)).await;
     }
@@ -114,7 +120,7 @@ impl IndexWriter {
         let is_released = previous.successor.is_some() && head.successor.is_none();
         let write_deleted_entry = async {
             if is_unindexed || is_released || !previous.state.is_name_free() {
-                self.write_entry(requester, IndexKind::Deleted, &current.key).await;
+                self.write_entry(requester, IndexKind::Deleted, &current.key, Some(previous.id)).await;
             }
         };
         // Otherwise those PUTs could arrive after GC has removed the entries.

@@ -136,7 +136,10 @@ impl HeadIndex {
         let kinds: &[IndexKind] = match get_required_index(&stored.head).filter(|_| !is_retired) {
             Some(IndexKind::Live) => return Ok(()),
             Some(IndexKind::Deleted) => &[IndexKind::Live],
-            None => &[IndexKind::Live, IndexKind::Deleted],
+            None => {
+                self.heads.write_used_marker(requester, &stored.key).await;
+                &[IndexKind::Live, IndexKind::Deleted]
+            }
         };
         let mut keys = Vec::from_iter(kinds.iter().map(|kind| kind.format_entry_key(&stored.key)));
         let tenant = tenant.filter(|_| !needs_tenant_entry(&stored.head));

@@ -291,3 +291,23 @@ async fn keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back() {
     cluster.assert_content("disk", &image).await;
     assert_eq!(errors.len(), 1, "errors={errors:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_packs_of_an_import_whose_head_is_rolled_back_to_its_reservation() {
+    let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("source", 1).await;
+    let import = host.engine.begin_import(&name, crate::fixture::DISK_SIZE).await.unwrap();
+    let reservation = cluster.store.get_object(key);
+    import.write_extents(&[(0, image.get_block(0))]).await.unwrap();
+    import.finish().await.unwrap();
+    let newest = cluster.store.get_object(key);
+    cluster.store.set_object(key, reservation);
+    for _ in 0..3 {
+        host.run_collection(GcOptions::default()).await;
+        sleep_seconds(1).await;
+    }
+    assert_eq!(read_head(&cluster, key).state, DiskState::Deleted);
+    cluster.store.set_object(key, newest);
+    image.assert_equal(&*cluster.start_host().await.wake_disk("disk").await).await;
+}

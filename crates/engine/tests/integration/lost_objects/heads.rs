@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_format::DiskState;
 use wakedisk_test_support::ProcessOptions;
 
 use super::{read_head, remove_object, replace_by_fork};
@@ -47,11 +48,89 @@ async fn no_request_takes_the_key_of_a_lost_head() {
             let is_damage = |error: &Option<EngineError>| matches!(error, Some(EngineError::Damaged(_)));
             assert!(errors.iter().all(is_damage), "key={key} is_retained={is_retained} errors={errors:?}");
         }
-        assert_eq!(cluster.store.get_object(&key), None);
+        // A refused request leaves at most its reservation, which GC and `fsck` take for the lost head too.
+        let reservation = cluster.store.get_object(&key);
+        assert!(reservation.is_none() || read_head(&cluster, &key).state == DiskState::Creating);
+        for _ in 0..2 {
+            host.run_collection(Default::default()).await;
+            sleep_seconds(1).await;
+        }
+        assert_eq!(cluster.store.get_object(&key), reservation);
+        assert!(host.check_disks().await.problem_count > 0);
+        assert!(matches!(host.engine.create_disk(&name, DISK_SIZE).await, Err(EngineError::Damaged(_))));
         cluster.store.set_object(&key, head);
         if is_retained {
             host.engine.undelete_disk(&name, None, &name).await.unwrap();
         }
+        cluster.assert_content("disk", &image).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_creation_loses_no_flush_of_an_awake_disk_whose_head_is_lost() {
+    for is_holder_crashed in [false, true] {
+        let (mut scenario, name) = (Scenario::start().await, parse_name("disk"));
+        scenario.write_and_flush([0]).await;
+        let head = remove_object(&scenario.cluster, HEAD_KEY);
+        let result = scenario.peer.engine.create_disk(&name, DISK_SIZE).await;
+        assert!(matches!(result, Err(EngineError::Damaged(_))), "{result:?}");
+        if is_holder_crashed {
+            scenario.holder.process.crash();
+            start_forced_wake(&scenario.peer, "other").await;
+        } else {
+            drop(scenario.start_checkpoint());
+        }
+        sleep_seconds(120).await;
+        scenario.holder.process.crash();
+        scenario.cluster.store.set_object(HEAD_KEY, head);
+        scenario.image.assert_equal(&*start_forced_wake(&scenario.peer, "disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_lost_head_frees_its_name_after_a_refused_creation() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let host = cluster.start_host().await;
+    host.create_filled_disk("disk", 1).await;
+    remove_object(&cluster, HEAD_KEY);
+    assert!(matches!(host.engine.create_disk(&name, DISK_SIZE).await, Err(EngineError::Damaged(_))));
+    host.engine.purge_damaged_heads(&name).await.unwrap();
+    assert!(!host.engine.create_disk(&name, DISK_SIZE).await.unwrap().already_existed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_disk_survives_the_return_of_a_lost_final_tombstone() {
+    for (incarnation, request) in
+        (0..2).flat_map(|index| ["create", "fork", "import", "undelete"].map(|name| (index, name)))
+    {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let host = cluster.start_host().await;
+        for _ in 0..=incarnation {
+            host.create_filled_disk("disk", 1).await;
+            host.delete_disk("disk").await;
+            host.collect_garbage().await;
+        }
+        let key = format!("heads/disk/{incarnation:08x}");
+        assert!(read_head(&cluster, &key).is_final_tombstone());
+        let (tombstone, mut image) = (remove_object(&cluster, &key), host.create_filled_disk("source", 2).await);
+        let host = cluster.start_host().await;
+        match request {
+            "create" => image = host.create_filled_disk("disk", 2).await,
+            "fork" => {
+                host.create_snapshot("source", "base").await;
+                host.create_fork("disk", "source", "base").await;
+            }
+            "import" => {
+                host.engine.begin_import(&name, DISK_SIZE).await.unwrap().finish().await.unwrap();
+                image = Image::default();
+            }
+            _ => {
+                host.engine.soft_delete_disk(&parse_name("source")).await.unwrap();
+                host.engine.undelete_disk(&parse_name("source"), None, &name).await.unwrap();
+            }
+        }
+        cluster.store.set_object(&key, tombstone);
+        host.collect_garbage().await;
         cluster.assert_content("disk", &image).await;
     }
 }

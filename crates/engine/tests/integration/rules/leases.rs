@@ -7,7 +7,7 @@ use wakedisk_block::BlockDevice;
 use wakedisk_test_support::{Fault, Zones};
 
 use super::script::*;
-use crate::fixture::{BLOCK_BYTES, Gate, generate_block, sleep_seconds};
+use crate::fixture::{BLOCK_BYTES, Cluster, Gate, generate_block, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn forced_wake_returns_only_after_the_lease_has_expired() {
@@ -197,4 +197,27 @@ async fn slow_read_of_the_descriptor_does_not_delay_the_next_one() {
         assert!(started_at.elapsed() < Duration::from_millis(1500), "elapsed={:?}", started_at.elapsed());
     };
     assert!(tokio::join!(try_read(&scenario.disk), later_read).0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeat_that_creates_a_deleted_descriptor_again_renews_no_lease() {
+    for is_heartbeat_in_flight in [false, true] {
+        let (cluster, heartbeat) = (Cluster::default(), Gate::default());
+        cluster.store.accept_swaps_of_absent_keys();
+        let scenario = Scenario::start_in_cluster(cluster, |_| {}).await;
+        if is_heartbeat_in_flight {
+            set_script(&scenario.holder, [hold_after(DESCRIPTOR_PUT, 0, &heartbeat)]);
+            heartbeat.wait_until_reached().await;
+        }
+        scenario.holder.process.pause();
+        start_forced_wake(&scenario.peer, "disk").await;
+        sleep_seconds(60).await;
+        scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+        heartbeat.open();
+        scenario.holder.process.resume();
+        for _ in 0..5 {
+            assert!(!try_read(&scenario.disk).await, "is_heartbeat_in_flight={is_heartbeat_in_flight}");
+            sleep_seconds(1).await;
+        }
+    }
 }

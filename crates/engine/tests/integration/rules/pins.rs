@@ -247,14 +247,14 @@ async fn equal_forks_on_many_hosts_all_succeed_and_create_one_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn forks_and_wakes_in_five_round_trips_without_a_listing() {
+async fn forks_and_wakes_in_four_round_trips_without_a_listing() {
     const LATENCY_MILLIS: u64 = 100;
     let (cluster, host, mut image) = create_parent().await;
     host.connection.set_latency(LATENCY_MILLIS..LATENCY_MILLIS + 1);
     let (requests, start_time) = (host.record_requests(), Instant::now());
     let (_, disk) = host.engine.fork_and_wake_disk(build_specification(true)).await.unwrap();
     // The clock is simulated.
-    assert_eq!(start_time.elapsed().as_millis() / u128::from(LATENCY_MILLIS), 5);
+    assert_eq!(start_time.elapsed().as_millis() / u128::from(LATENCY_MILLIS), 4);
     assert_eq!(requests.lock().iter().filter(|(method, key)| *method == Method::List && key != "hosts/").count(), 0);
 
     let disk = disk.unwrap();

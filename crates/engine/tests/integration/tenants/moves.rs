@@ -105,6 +105,24 @@ async fn copy_that_the_previous_release_may_have_outdated_is_not_adopted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_at_the_same_url_that_lacks_an_unrecorded_key_is_not_adopted() {
+    let ((cluster, image), name) = (create_filled_cluster(0).await, parse_name("acme"));
+    let (host, outdated) = (cluster.start_host().await, cluster.key_store.copy());
+    host.engine.tenants.rotate_key(&name).await.unwrap();
+    let image = host.update_disk("acme", &image, [0]).await;
+    host.engine.shut_down().await.unwrap();
+    downgrade_objects(&cluster);
+    outdated.set_object(wakedisk_format::KEY_STORE_OWNER_KEY, None);
+
+    cluster.key_store.exchange_objects(&outdated);
+    let host = cluster.start_host().await;
+    assert_key_unavailable(host.engine.adopt_key_store(None).await, "which disk acme uses");
+    cluster.key_store.exchange_objects(&outdated);
+    host.engine.adopt_key_store(None).await.unwrap();
+    cluster.assert_content("acme", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_that_lacks_a_rewrap_is_refused() {
     let cluster = super::commands::change_master_keys(&create_filled_cluster(0).await.0, &[2, 1]);
     let (host, outdated) = (cluster.start_host().await, cluster.key_store.copy());

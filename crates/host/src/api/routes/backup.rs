@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use az::SaturatingAs;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use utoipa_axum::routes;
 use wakedisk_api::{
@@ -176,14 +177,17 @@ async fn get_cluster(
     let other_id = query.log_id.map(|text| text.parse()).transpose();
     let other_id = other_id.map_err(|error| HostError::invalid_argument(format!("log_id: {error}")))?;
     let read = async {
-        let (id, log) = futures::join!(daemon.engine.get_cluster_id(), daemon.engine.compare_log(other_id));
-        id.map(|id| (id, log))
+        let engine = &daemon.engine;
+        let has_log = OptionFuture::from(other_id.map(|id| engine.has_heartbeat(id, query.heartbeat_number)));
+        let (id, heartbeat, has_log) = futures::join!(engine.get_cluster_id(), engine.get_last_heartbeat(), has_log);
+        id.map(|id| (id, heartbeat, has_log.unwrap_or(true)))
     };
-    let (id, (log_id, has_log)) = daemon.run_query(read).await?;
+    let (id, (log_id, heartbeat_number), has_log) = daemon.run_query(read).await?;
     Ok(Json(ClusterInfo {
         id: id.to_string(),
         store_url: daemon.config.get_store_url().to_owned(),
         log_id: log_id.to_string(),
+        heartbeat_number,
         has_log,
         unix_milliseconds: daemon.environment.get_unix_time().as_millis().saturating_as(),
     }))

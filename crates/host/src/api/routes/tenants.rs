@@ -161,7 +161,7 @@ async fn adopt_key_store(
     JsonBody(request): JsonBody<AdoptKeyStoreRequest>,
 ) -> HostResult<Json<AdoptionReport>> {
     let engine::AdoptionReport { key_store, store } =
-        daemon.run_with_timeout(daemon.engine.tenants.adopt_key_store(request.from.as_deref())).await?;
+        daemon.run_with_timeout(daemon.engine.adopt_key_store(request.from.as_deref())).await?;
     tracing::info!(key_store, store, "adopted the key store");
     Ok(Json(AdoptionReport { key_store, store }))
 }

@@ -194,3 +194,24 @@ async fn rebuilds_a_record_that_is_lost_with_its_marker() {
         pair.assert_points("disk", &[&expected, &expected][usize::from(is_source_lost)..]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn verify_clears_the_mark_of_a_replica_whose_object_was_put_back() {
+    for is_head in [true, false] {
+        let pair = Pair::start(Options::default()).await;
+        let first = pair.create_disk("disk", 10).await;
+        pair.run_backup().await;
+        let store = &pair.target_cluster.store;
+        let key = &store.list_keys(if is_head { keys::HEADS_PREFIX } else { "packs/" })[0];
+        let object = store.get_object(key);
+        store.set_object(key, Some("damaged".into()));
+        let second = pair.update_disk("disk", [0]).await;
+        assert_ne!(pair.verify_backup().await.problem_count, 0);
+        pair.run_backup().await;
+        assert!(pair.list_points("disk").await[0].damaged);
+        store.set_object(key, object);
+        assert_eq!(pair.verify_backup().await.problems, [""; 0], "is_head={is_head}");
+        assert!(pair.list_points("disk").await.iter().all(|point| !point.damaged));
+        pair.assert_points("disk", &[&first, &second]).await;
+    }
+}

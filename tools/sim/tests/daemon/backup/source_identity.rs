@@ -51,6 +51,8 @@ async fn a_disk_that_a_restored_source_lacks_is_kept_and_reported() {
     let expected = pair.create_disk("disk", 10).await;
     pair.run_backup().await;
     pair.replace_source(earlier_store, None).await;
+    assert!(pair.expect_failed_pass().await.message.contains("backup accept source"));
+    pair.accept_changes(BackupAcceptRequest { source: true, ..Default::default() }).await;
     // The tombstone of another disk with that name proves nothing.
     pair.create_disk("disk", 1).await;
     pair.source().client.purge_disk("disk", None).await.unwrap();
@@ -224,4 +226,28 @@ async fn hosts_of_the_previous_release_must_have_a_disk_of_an_identified_source(
     }
     pair.accept_changes(BackupAcceptRequest { source: true, ..Default::default() }).await;
     assert_eq!(pair.run_backup().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_a_copy_that_lacks_what_the_last_pass_has_read() {
+    for are_settings_lost in [false, true] {
+        let mut pair = Pair::start(Options::default()).await;
+        let first = pair.create_disk("disk", 10).await;
+        pair.run_backup().await;
+        let copy = copy_store(&pair.source_cluster.store);
+        sleep(std::time::Duration::from_secs(2)).await;
+        let second = pair.update_disk("disk", [0]).await;
+        pair.run_backup().await;
+        if are_settings_lost {
+            pair.target_cluster.store.set_object(wakedisk_format::BACKUP_SETTINGS_KEY, None);
+        }
+        pair.replace_source(copy, None).await;
+        // The copy's host recovers the original's log, which swaps its descriptor.
+        for _ in 0..2 {
+            let error = pair.expect_failed_pass().await;
+            assert!(error.message.contains("a copy or an earlier state"), "{error}");
+            sleep(MINUTE).await;
+        }
+        pair.assert_points("disk", &[&first, &second]).await;
+    }
 }

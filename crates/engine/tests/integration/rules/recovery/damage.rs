@@ -1,6 +1,7 @@
 //! A damaged descriptor blocks no more than it must.
 
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::{EngineConfig, EngineError, WakeMode};
+use wakedisk_test_support::Zones;
 
 use crate::fixture::{parse_name, sleep_seconds};
 use crate::rules::script::*;
@@ -33,6 +34,31 @@ async fn disks_behind_a_lost_descriptor_are_freed_only_on_request() {
         assert_eq!(host.engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 1);
         assert_eq!(store.get_object(&scenario.descriptor_key), replacement);
         assert!(matches!(host.engine.wake_disk(&name, WakeMode::Force).await, Err(EngineError::Damaged(_))));
+        assert_eq!(host.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
+        scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn discard_behind_a_lost_descriptor_keeps_the_flushes_in_the_log_stores() {
+    let configure = |config: &mut EngineConfig| config.log_stores = Zones::list_addresses();
+    for (has_log_stores, is_zone_silent) in [(true, false), (true, true), (false, false)] {
+        let (mut scenario, name) = (Scenario::start_configured(configure).await, parse_name("disk"));
+        let configured_host = scenario.cluster.start_configured_host(configure).await;
+        let host = if has_log_stores { configured_host } else { scenario.cluster.start_host().await };
+        sleep_seconds(5).await;
+        scenario.write_and_flush([0]).await;
+        assert!(scenario.start_checkpoint().await);
+        sleep_seconds(5).await;
+        for index in 0..20 {
+            scenario.write_and_flush([index]).await;
+        }
+        scenario.holder.process.crash();
+        scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+        if is_zone_silent {
+            host.zone_connections.0[0].set_interceptor(lose_requests(ANY_REQUEST));
+        }
+        assert_eq!(host.engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 20);
         assert_eq!(host.engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
         scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
     }
