@@ -27,6 +27,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNANSWERED_SIZE: usize = 2 * MAX_BATCH_SIZE;
 const MAX_UNANSWERED_COUNT: usize = 16_384;
+/// A frame that has to wait behind this many requests is copied. Its parts count against the memory of guests, which must
+/// not wait for a server that the quorum does not need.
+const MIN_COUNT_FOR_COPY: usize = 4;
 
 pub type Spawner = Arc<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
 
@@ -90,11 +93,20 @@ impl Connection {
             state.stalled_time = Duration::ZERO;
         }
         state.last_request_id += 1;
+        let queue_frame = |output: &mut VecDeque<Bytes>| {
+            let start = output.len();
+            let frame_size = encode_frame(state.last_request_id, request, output);
+            if start > 0 && count >= MIN_COUNT_FOR_COPY {
+                let frame = Vec::from_iter(output.drain(start..)).concat();
+                output.push_back(frame.into());
+            }
+            frame_size
+        };
         let frame_size = match &mut state.established {
-            None => encode_frame(state.last_request_id, request, &mut state.early_output),
+            None => queue_frame(&mut state.early_output),
             Some((socket, channel)) => {
                 let is_task_writing = channel.has_output();
-                let frame_size = encode_frame(state.last_request_id, request, &mut channel.output);
+                let frame_size = queue_frame(&mut channel.output);
                 // The task repeats a failed write, and so finds its error.
                 if is_task_writing
                     || frame_size > MAX_SMALL_BATCH_SIZE

@@ -73,8 +73,7 @@ impl LogServerClient for Client {
         request.check_limits()?;
         let connection = match &request {
             Request::Append { batch, .. } if batch.get_size() > MAX_SMALL_BATCH_SIZE => &self.large_appends,
-            // An `Open` thereby establishes the connection before the first append.
-            Request::Append { .. } | Request::Check { .. } | Request::Open { .. } => &self.small_appends,
+            Request::Append { .. } | Request::Check { .. } => &self.small_appends,
             Request::Read { .. } => select_connection(&self.reads),
             _ => &self.control,
         };

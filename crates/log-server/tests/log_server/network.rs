@@ -209,10 +209,24 @@ async fn silent_server_fails_every_request_and_holds_bounded_memory() {
     }
 }
 
+#[tokio::test]
+async fn backlog_of_a_silent_server_does_not_refer_to_the_buffers_of_guests() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = CLEARTEXT.connect(listener.local_addr().unwrap());
+    let send_record = |number| {
+        let record = create_data(number, 100 << 10);
+        let batch = Batch::new(number, create_index(number), [record.clone()]);
+        let request = Request::Append { stream: create_stream_id(1), incarnation: 1, batch };
+        client.send_request(request, Box::new(drop)).unwrap();
+        record
+    };
+    assert_eq!((0..100).map(send_record).filter(|record| !record.is_unique()).count(), 4);
+}
+
 /// Reports that the I/O has started, and releases it when the other end is dropped.
 type Hold = (oneshot::Sender<()>, mpsc::Receiver<()>);
 
-/// Blocks the first read or large write after `hold` is set.
+/// Blocks the first read, large write or write of the catalog after `hold` is set.
 struct HoldingStorage {
     inner: MemoryStorage,
     hold: Arc<Mutex<Option<Hold>>>,
@@ -237,7 +251,7 @@ impl Storage for HoldingStorage {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() > 100_000 {
+        if bytes.len() > 100_000 || offset == 0 {
             self.wait_for_release();
         }
         self.inner.write_at(offset, bytes)
@@ -268,6 +282,22 @@ async fn blocked_read_or_large_batch_delays_no_small_append_and_no_fence() {
         drop(release);
         assert_eq!(blocked.await.err(), (log_id == 2).then_some(LogServerError::Fenced));
     }
+}
+
+#[tokio::test]
+async fn blocked_open_delays_no_append() {
+    let hold = Arc::default();
+    let storage = HoldingStorage { inner: MemoryStorage::new(POOL_SIZE), hold: Arc::clone(&hold) };
+    let server = Server::start(storage, &CLEARTEXT).await;
+    let client = CLEARTEXT.connect(server.address);
+    let writer = open_stream(&client, 1).await;
+    let ((has_started, start), (release, release_receiver)) = (oneshot::channel(), mpsc::channel());
+    *hold.lock() = Some((has_started, release_receiver));
+    let open = client.run_request(Request::Open { stream: create_stream_id(2) });
+    start.await.unwrap();
+    client.run_request(writer.create_append(1, 100)).await.unwrap();
+    drop(release);
+    open.await.unwrap();
 }
 
 #[test]
@@ -312,7 +342,8 @@ async fn connections_follow_the_newest_one_to_another_server() {
         }
     });
     // Truncations would reach the second server, and appends the first.
-    let writer = open_stream(&client, 1).await;
+    let writer = open_stream(&CLEARTEXT.connect(first.address), 1).await;
+    client.run_request(writer.create_check()).await.unwrap();
     assert_eq!(client.get_status().await.unwrap().stream_count, 0);
     let wait_for_change = async {
         while client.run_request(writer.create_check()).await != Err(LogServerError::UnknownStream) {
