@@ -291,8 +291,7 @@ fn maps_each_rule_of_log_servers_to_an_engine_test() {
     assert_engine_tests_exist! {
         log_servers;
         ShrinkOnlyToCompleteMembers: "rules::retired_groups::member_stays_listed_while_another_lacks_a_batch",
-        CountOnlyListedMembers:
-            "rules::retired_groups::group_that_loses_a_zone_needs_no_checkpoint_to_survive_the_loss_of_another",
+        CountOnlyListedMembers: "rules::retired_groups::group_that_still_gets_records_loses_no_member",
         CountDistinctServers: "rules::server_commits::two_urls_of_one_server_never_form_a_quorum",
         CountOnlyPublishedIncarnations: "rules::server_commits::sends_no_record_to_a_group_before_a_heartbeat_has_published_it",
         CountOnlyListedGroups: "rules::server_commits::dropped_group_gets_no_request_but_its_deletion",

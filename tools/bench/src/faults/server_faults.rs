@@ -182,8 +182,8 @@ impl<'a> ServerFaults<'a> {
         chosen_servers
     }
 
-    /// Returns the groups that a takeover may still read, or `None` if a fault of the store prevents that.
-    async fn list_groups(&self, is_selected: impl Fn(&str) -> bool) -> Option<BTreeSet<(LogId, u32)>> {
+    /// Returns the groups that a takeover may still read, once with each selected member's URL, or `None` if a fault of the store prevents that.
+    async fn list_groups(&self, is_selected: impl Fn(&str) -> bool) -> Option<BTreeSet<(LogId, u32, String)>> {
         let read_descriptor = async |log_id| {
             let key = keys::format_descriptor_key(log_id);
             anyhow::Ok((log_id, decode_object::<LogDescriptor>(&key, &self.backend.get(&key, None).await?.bytes)?))
@@ -198,9 +198,10 @@ impl<'a> ServerFaults<'a> {
         let mut groups = BTreeSet::new();
         for (log_id, descriptor) in timeout(LISTING_TIMEOUT, read_descriptors).await.ok()?.ok()? {
             let is_recovered = matches!(descriptor.state, LogState::Recovered(_));
-            let server_groups = descriptor.server_groups.iter().filter(|_| !is_recovered);
-            let selected = server_groups.filter(|group| group.members.iter().any(|member| is_selected(&member.url)));
-            groups.extend(selected.map(|group| (log_id, group.number)));
+            for group in descriptor.server_groups.into_iter().filter(|_| !is_recovered) {
+                let selected = group.members.into_iter().filter(|member| is_selected(&member.url));
+                groups.extend(selected.map(|member| (log_id, group.number, member.url)));
+            }
         }
         Some(groups)
     }
@@ -284,7 +285,10 @@ impl Injector<'_> {
     }
 
     /// Returns the groups that have lost a member.
-    async fn inject_crash(&mut self, (name, damage, scope): (&str, Damage, Scope)) -> Result<BTreeSet<(LogId, u32)>> {
+    async fn inject_crash(
+        &mut self,
+        (name, damage, scope): (&str, Damage, Scope),
+    ) -> Result<BTreeSet<(LogId, u32, String)>> {
         let servers = match scope {
             Scope::AllZonesWithHost => self.faults.servers.iter().collect(),
             _ => self.faults.choose_servers(1, &mut self.random),

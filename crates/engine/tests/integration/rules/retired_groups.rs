@@ -51,6 +51,19 @@ async fn member_stays_listed_while_another_lacks_a_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn group_that_still_gets_records_loses_no_member() {
+    let mut scenario = start_scenario().await;
+    // No further group opens in time.
+    let delay = LogFault::DelayRequest(Duration::from_millis(4500));
+    scenario.holder.server_connections.0[1]
+        .set_interceptor(move |request| (request.get_kind() == "open").then(|| delay.clone()));
+    scenario.write_and_flush([20]).await;
+    scenario.holder.server_connections.0[0].set_partitioned(true);
+    run_flushes(&mut scenario, 4).await;
+    assert_eq!(list_groups(&scenario), [[0, 1, 2]]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retired_group_is_checkpointed_only_once_two_of_its_members_are_lost() {
     for fail_server in [TestLogServer::kill, TestLogServer::pause, TestLogServer::restart] {
         let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
