@@ -277,20 +277,15 @@ impl LogQueue {
         records.iter().flat_map(FairQueue::iter).filter(redirect).count()
     }
 
-    /// Queues the records that have waited for the main bucket for `min_age` for the fast tier too. `choose_route` gets the
-    /// size of each, and returns `None` if the fast tier does not take it.
-    pub fn return_overdue_records(
-        &mut self,
-        min_age: Duration,
-        now: Instant,
-        choose_route: impl Fn(usize) -> Option<Route>,
-    ) {
+    /// Queues the records that wait for the main bucket for the fast tier too. `choose_route` gets the size of each and
+    /// the time that it has waited, and returns `None` if the fast tier does not take it.
+    pub fn return_overdue_records(&mut self, now: Instant, choose_route: impl Fn(usize, Duration) -> Option<Route>) {
         if self.copyable.is_empty() && !self.has_waiters(Destination::MainBucket) {
             return;
         }
         let select_record = |(sequence, record): (&Sequence, &PendingRecord)| {
-            let is_overdue = !record.is_in_fast_tier && record.main_queued_at? + min_age <= now;
-            Some((*sequence, is_overdue.then(|| choose_route(record.bytes.len()))??))
+            let queued_at = record.main_queued_at.filter(|_| !record.is_in_fast_tier)?;
+            Some((*sequence, choose_route(record.bytes.len(), now - queued_at)?))
         };
         let routes = BTreeMap::from_iter(self.pending.iter().filter_map(select_record));
         routes.into_iter().for_each(|(sequence, route)| _ = self.enqueue_record(sequence, route, now));

@@ -12,6 +12,8 @@ use crate::log::queue::Sequence;
 pub(super) const FIRST_BATCH_NUMBER: u64 = 1;
 /// Each tick at which a member lags adds this to its `lag_score`, and each other tick subtracts 1.
 const LAG_WEIGHT: u32 = 4;
+/// The same for a member that every flush waits for.
+const LAG_WEIGHT_WITHOUT_SPARE: u32 = 10;
 /// A member is slow once it has lagged at this many ticks in a row, and has failed once it has been silent for as many.
 const MAX_LAGGING_TICK_COUNT: u32 = 20;
 /// The limit for a member without which no quorum answers. The cause may be the host or its link, and a group that is left
@@ -230,11 +232,13 @@ impl Group {
         } else {
             MAX_SILENT_TICK_COUNT_WITHOUT_QUORUM
         };
+        let has_spare = self.iter_working_members().count() > SERVER_WRITE_QUORUM;
+        let lag_weight = if has_spare { LAG_WEIGHT } else { LAG_WEIGHT_WITHOUT_SPARE };
         let mut faults = Vec::new();
         for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| !member.has_failed) {
             member.silent_tick_count = if member.is_silent() { member.silent_tick_count + 1 } else { 0 };
             member.lag_score = match member.is_late() && is_one_member_late {
-                true => member.lag_score + LAG_WEIGHT,
+                true => member.lag_score + lag_weight,
                 false => member.lag_score.saturating_sub(1),
             };
             member.start_tick();

@@ -10,6 +10,7 @@ use wakedisk_format::{BatchId, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, e
 use wakedisk_log_protocol::{Batch, LogServerResult, Request, Response};
 
 use super::group::{FIRST_BATCH_NUMBER, Group, GroupMember};
+use super::selection::{Replacement, select_servers};
 use super::sender::ServerLog;
 use super::state::UnusedStream;
 use crate::log::Log;
@@ -53,9 +54,16 @@ impl ServerLog {
         let working_members = active.into_iter().flat_map(Group::iter_working_members);
         let kept_members = working_members.filter(|member| !member.is_slow);
         let members = Vec::from_iter(kept_members.map(|member| (member.published.zone.clone(), member.server_index)));
-        let selected = self.pool.select_servers(&members, is_rebalancing, || log.environment.generate_random());
-        let is_unchanged = active.is_some_and(|group| group.members.len() == members.len())
-            && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));
+        let is_intact = active.is_some_and(|group| group.members.len() == members.len());
+        let replacement = match (is_rebalancing, is_intact) {
+            (true, _) => Replacement::SlowOrLoaded,
+            // The next group may lack a third member, and would then wait for the slower one.
+            (false, false) => Replacement::Slow,
+            (false, true) => Replacement::None,
+        };
+        let generate_random = || log.environment.generate_random();
+        let selected = select_servers(self.pool.list_candidates(), &members, replacement, generate_random);
+        let is_unchanged = is_intact && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));
         (!is_unchanged && selected.len() >= SERVER_WRITE_QUORUM).then_some(selected)
     }
 

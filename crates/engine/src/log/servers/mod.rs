@@ -4,6 +4,7 @@ mod destination;
 mod group;
 mod membership;
 mod pool;
+mod selection;
 mod sender;
 mod state;
 

@@ -1,4 +1,4 @@
-//! The log servers that this host may use: which of them work, and which ones its next group gets.
+//! The log servers that this host may use: which of them work, and how fast they answer.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -8,13 +8,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use wakedisk_format::SERVER_GROUP_SIZES;
 use wakedisk_log_protocol::{LogServerClient, LogServerError, LogServerResult, ServerStatus};
+
+use super::selection::Candidate;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A rolling restart continues soon after a server has returned, so its return must be noticed quickly.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const LATENCY_SAMPLE_COUNT: usize = 8;
 const MIN_QUARANTINE: Duration = Duration::from_secs(1);
 /// A server's failures are forgotten once it has worked for this long after its quarantine.
 const MAX_QUARANTINE: Duration = Duration::from_secs(60);
@@ -50,6 +52,8 @@ struct Health {
     max_log_bytes: Option<u64>,
     failure_count: u64,
     quarantine: Option<Quarantine>,
+    /// Those of the latest successful requests for the status, oldest first.
+    latencies: [Duration; LATENCY_SAMPLE_COUNT],
 }
 
 /// Keeps a server that fails repeatedly out of new groups, for a time that doubles with each failure.
@@ -76,6 +80,16 @@ impl Health {
         }
     }
 
+    fn record_latency(&mut self, latency: Duration) {
+        self.latencies.rotate_left(1);
+        self.latencies[LATENCY_SAMPLE_COUNT - 1] = latency;
+    }
+
+    /// Returns the second longest of `latencies`. The longest is often due to this host, or to a new connection.
+    fn get_latency(&self) -> Duration {
+        *{ self.latencies }.select_nth_unstable(LATENCY_SAMPLE_COUNT - 2).1
+    }
+
     fn get_recent_quarantine(&self, now: Instant) -> Option<&Quarantine> {
         self.quarantine.as_ref().filter(|quarantine| now < quarantine.end + MAX_QUARANTINE)
     }
@@ -100,15 +114,6 @@ impl Server {
     }
 }
 
-/// A server that may join a group. Of those in one zone, the least is the best.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    has_failed_recently: bool,
-    open_stream_count: u64,
-    random: u64,
-    server_index: usize,
-}
-
 pub(crate) struct ServerPool {
     pub servers: Vec<Server>,
     /// Signals that a server has failed or has begun to answer.
@@ -129,7 +134,7 @@ impl ServerPool {
     pub async fn monitor_server(self: Arc<Self>, server_index: usize) {
         let server = &self.servers[server_index];
         loop {
-            let mut request = pin!(server.client.get_status());
+            let (mut request, started_at) = (pin!(server.client.get_status()), Instant::now());
             let status = match timeout(STATUS_TIMEOUT, &mut request).await {
                 Ok(status) => status,
                 Err(_) => {
@@ -139,6 +144,9 @@ impl ServerPool {
                 }
             };
             let is_available = status.is_ok();
+            if is_available {
+                server.health.lock().record_latency(started_at.elapsed());
+            }
             self.record_status(server, status);
             sleep(RETRY_INTERVAL).await;
             if is_available && server.health.lock().status.is_some() {
@@ -199,43 +207,19 @@ impl ServerPool {
         })
     }
 
-    /// Returns the indices of the servers for the next group, in ascending order. They have different zones, and may
-    /// be too few. `members` are the zones and indices of the current group's working members, which stay. If
-    /// `is_rebalancing`, a server that has at least two streams fewer replaces one.
-    pub fn select_servers(
-        &self,
-        members: &[(String, usize)],
-        is_rebalancing: bool,
-        generate_random: impl Fn() -> u64,
-    ) -> Vec<usize> {
-        let (mut best_by_zone, now) = (BTreeMap::<String, Rank>::new(), Instant::now());
+    /// Returns the servers that may join a group, by zone.
+    pub(super) fn list_candidates(&self) -> BTreeMap<String, Vec<Candidate>> {
+        let (mut candidates, now) = (BTreeMap::<String, Vec<Candidate>>::new(), Instant::now());
         for (server_index, server) in self.servers.iter().enumerate() {
             let health = server.health.lock();
-            let Ok(ServerStatus { identity, open_stream_count, .. }) = health.get_usable_status(now).cloned() else {
-                continue;
-            };
-            let has_failed_recently = health.get_recent_quarantine(now).is_some();
-            let rank = Rank { has_failed_recently, open_stream_count, random: generate_random(), server_index };
-            best_by_zone.entry(identity.zone).and_modify(|best| *best = rank.min(*best)).or_insert(rank);
+            let Ok(status) = health.get_usable_status(now) else { continue };
+            candidates.entry(status.identity.zone.clone()).or_default().push(Candidate {
+                server_index,
+                has_failed_recently: health.get_recent_quarantine(now).is_some(),
+                stream_count: status.open_stream_count,
+                latency: health.get_latency(),
+            });
         }
-        let keep_or_replace = |(zone, server_index): &(String, usize)| {
-            let status = self.servers[*server_index].get_status().and_then(Result::ok).filter(|_| is_rebalancing);
-            match (best_by_zone.remove(zone), status) {
-                (Some(best), Some(own))
-                    if !best.has_failed_recently && best.open_stream_count + 2 <= own.open_stream_count =>
-                {
-                    best.server_index
-                }
-                _ => *server_index,
-            }
-        };
-        let mut selected = Vec::from_iter(members.iter().map(keep_or_replace));
-        let mut others = Vec::from_iter(best_by_zone.into_values());
-        others.retain(|rank| !selected.contains(&rank.server_index));
-        others.sort();
-        selected.extend(others.iter().map(|rank| rank.server_index));
-        selected.truncate(*SERVER_GROUP_SIZES.end());
-        selected.sort_unstable();
-        selected
+        candidates
     }
 }

@@ -21,7 +21,8 @@ use crate::pacing::commit::{LARGE_RECORD_BYTES, MAX_NEW_BYTES};
 
 /// The unit of all timeouts of requests, which therefore need no timers of their own.
 const TICK: Duration = Duration::from_millis(50);
-/// A record that the main bucket has not stored within this time also goes to the servers, once they work again.
+/// A record that the main bucket has not stored also goes to the servers once they work again: a small one at once, and a
+/// large one, which would fill the link, after this time.
 const RETURN_DELAY: Duration = Duration::from_millis(500);
 /// The last record of a batch follows up to `MAX_NEW_BYTES` of others, and the index.
 const MAX_RECORD_BYTES: usize = log_protocol::MAX_BATCH_SIZE - MAX_NEW_BYTES - (1 << 20);
@@ -180,9 +181,11 @@ impl ServerLog {
         }
         let faults = state.record_tick(|batch| log.record_fallback(queue.redirect_batch(batch, now)));
         if state.is_writable(false) && log.has_valid_lease() {
-            queue.return_overdue_records(RETURN_DELAY, now, |byte_count| {
+            queue.return_overdue_records(now, |byte_count, age| {
                 let route = Route { destination: Destination::FastTier, is_large: byte_count > LARGE_RECORD_BYTES };
-                (!must_spill(log, byte_count, route.is_large) && state.is_writable(route.is_large)).then_some(route)
+                let is_due = !route.is_large || age >= RETURN_DELAY;
+                (is_due && !must_spill(log, byte_count, route.is_large) && state.is_writable(route.is_large))
+                    .then_some(route)
             });
         }
         let add_group = |(member_index, fault)| Some((state.get_active_group()?.number, member_index, fault));

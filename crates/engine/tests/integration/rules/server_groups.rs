@@ -79,6 +79,50 @@ async fn replaces_a_slow_member_of_a_group_of_two_without_the_main_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaves_a_slow_server_with_the_third_zone_and_does_not_return_to_it() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(9)).await;
+    let members = list_groups(&scenario).remove(0);
+    scenario.holder.server_connections.0[members[0]].set_latency(20..21);
+    assert_no_flush_delayed(&mut scenario, 3).await;
+    (0..9).filter(|index| index % 3 == members[1] % 3).for_each(|index| scenario.get_server(index).kill());
+    run_flushes(&mut scenario, 2).await;
+    // Other hosts are on every server but the slow one.
+    for index in (0..9).filter(|index| *index != members[0] && index % 3 == members[0] % 3) {
+        for log_id in 0..3 {
+            let stream = wakedisk_log_protocol::StreamId { bucket_id: 0, log_id, group_number: 0 };
+            scenario.get_server(index).run_request(wakedisk_log_protocol::Request::Open { stream }).unwrap();
+        }
+    }
+    for _ in 0..70 {
+        assert_no_flush_delayed(&mut scenario, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_wait_for_a_paused_member_of_a_group_of_two_only_until_it_is_replaced() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
+    [0, 3].into_iter().for_each(|index| scenario.get_server(index).kill());
+    assert_no_flush_delayed(&mut scenario, 5).await;
+    set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+    scenario.get_server(list_groups(&scenario).pop().unwrap()[0]).pause();
+    let max_latency = run_flushes(&mut scenario, 2).await;
+    assert!(max_latency < Duration::from_millis(700), "max_latency={max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_that_fell_back_returns_to_the_servers_as_soon_as_they_answer() {
+    let mut scenario = start_scenario().await;
+    set_script(&scenario.holder, [lose_requests(SLOT_PUT)]);
+    (0..2).for_each(|index| scenario.get_server(index).pause());
+    sleep(Duration::from_millis(400)).await;
+    scenario.write_blocks([0]).await;
+    let mut flush = std::pin::pin!(scenario.disk.flush());
+    assert!(tokio::time::timeout(Duration::from_millis(10), &mut flush).await.is_err());
+    (0..2).for_each(|index| scenario.get_server(index).resume());
+    tokio::time::timeout(Duration::from_millis(60), flush).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn uses_a_group_of_two_while_a_zone_is_down() {
     let mut scenario = start_scenario().await;
     scenario.holder.server_connections.0[1].set_partitioned(true);
