@@ -17,15 +17,15 @@ use crate::util::token_bucket::TokenBucket;
 /// Even if others succeed, a request is overdue after this many ticks, and one more for each `BYTES_PER_TICK`.
 const OVERDUE_TICK_COUNT: usize = 40;
 const BYTES_PER_TICK: usize = 4 << 20;
-/// A record waits for about this fraction of a round trip, in the log's queue, which is fair. A host that is short of CPU
-/// has long round trips, and so sends fewer and larger batches.
-const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 16;
+/// At the rates below, this many are in flight once the oldest has waited for about 200 ms.
+const MAX_SMALL_BATCHES_IN_FLIGHT: usize = 64;
 const MAX_SMALL_BYTES_IN_FLIGHT: usize = 4 << 20;
 const MAX_LARGE_BATCHES_IN_FLIGHT: usize = 2;
 /// A batch costs six system calls, so this bounds the CPU time of a busy host, whose records then share batches.
 const PIPELINED_BATCHES_PER_SECOND: f64 = 4000.0;
-/// Spreads the batches over a long round trip. Sent in a burst, they would fill the limit above, and since their answers then
-/// arrive in a burst too, no record would be sent during the rest of each round trip.
+/// The round trip is the age of the oldest batch in flight, since that of earlier ones predicts it badly. A record waits for
+/// at most this fraction of it, in the log's queue, which is fair. A host that is short of CPU has long round trips, and so
+/// sends fewer and larger batches.
 const PIPELINED_BATCHES_PER_ROUND_TRIP: f64 = 12.0;
 const MAX_PIPELINED_BURST: f64 = 4.0;
 /// Bounds the streams that a takeover fences while retired groups wait for checkpoints.
@@ -144,8 +144,12 @@ impl ServerState {
             return self.count_requests(RequestKind::LargeBatch) < MAX_LARGE_BATCHES_IN_FLIGHT;
         }
         let batches = self.iter_active_requests().filter(|request| request.kind == RequestKind::SmallBatch);
-        let (count, byte_count) =
-            batches.fold((0, 0), |(count, sum), request| (count + 1, sum + request.get_byte_count()));
+        let now = Instant::now();
+        let (count, byte_count, oldest_at) = batches.fold((0, 0, now), |(count, sum, oldest_at), request| {
+            (count + 1, sum + request.get_byte_count(), oldest_at.min(request.added_at))
+        });
+        let rate = PIPELINED_BATCHES_PER_ROUND_TRIP / (now - oldest_at).as_secs_f64();
+        self.pipelining_budget.0.set_rate(rate.min(PIPELINED_BATCHES_PER_SECOND));
         count == 0
             || count < MAX_SMALL_BATCHES_IN_FLIGHT
                 && byte_count < MAX_SMALL_BYTES_IN_FLIGHT
@@ -211,10 +215,6 @@ impl ServerState {
         if request.success_count >= SERVER_WRITE_QUORUM {
             request.batch.iter().for_each(|(batch_number, _)| group.record_durable(*batch_number));
             group.record_quorum();
-            if request.kind == RequestKind::SmallBatch {
-                let rate = PIPELINED_BATCHES_PER_ROUND_TRIP / request.added_at.elapsed().as_secs_f64();
-                self.pipelining_budget.0.set_rate(rate.min(PIPELINED_BATCHES_PER_SECOND));
-            }
             Some(Outcome::Durable(self.requests.swap_remove(index)))
         } else if request.success_count + request.unanswered_count < SERVER_WRITE_QUORUM {
             Some(Outcome::Failed(self.requests.swap_remove(index)))

@@ -106,6 +106,24 @@ async fn spreads_its_batches_over_a_long_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keeps_sending_batches_when_the_round_trip_grows() {
+    let scenario = start_scenario().await;
+    let start = tokio::time::Instant::now();
+    let run_flush = async |index: u32| {
+        let scheduled_at = start + Duration::from_millis(index.into());
+        tokio::time::sleep_until(scheduled_at).await;
+        let round_trip = if index < 100 { 4 } else { 40 };
+        let connections = &scenario.holder.server_connections.0;
+        connections.iter().for_each(|connection| connection.set_latency(round_trip..round_trip + 1));
+        scenario.disk.write(0, vec![1 + u8::from(index.is_multiple_of(2)); BLOCK_SIZE].into()).await.unwrap();
+        scenario.disk.flush().await.unwrap();
+        scheduled_at.elapsed()
+    };
+    let max_latency = futures::future::join_all((0..200).map(run_flush)).await.into_iter().max().unwrap();
+    assert!(max_latency < Duration::from_millis(47), "max_latency={max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_urls_of_one_server_never_form_a_quorum() {
     let mut scenario = start_scenario().await;
     let server = scenario.get_server(0).clone();
