@@ -69,6 +69,6 @@ reads one record in twenty, so a server merges reads only across 16 KiB instead 
 
 | Option | Gain | Reason |
 |---|---|---|
-| One swap for the recovery and the wake | 65 to 110 ms | A recovered head's content version depends on the swap that publishes it |
+| One swap for the recovery and the wake | 65 to 110 ms | A recovered head's content version depends on the swap that publishes it. It was [built later](recovery-requests.md) |
 | Seal an idle lane at its published end without a listing | 60 ms before the copying | The seal could take the place of a lost commit |
 | Serve reads from the sealed log | The copying | A new state of heads, and new roots for GC |

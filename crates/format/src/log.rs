@@ -69,6 +69,8 @@ pub struct Claim {
     pub is_stalled: bool,
     /// What it is doing, or why it is stalled. Only displayed.
     pub status: String,
+    /// Some disks whose forced wakes have given up on the log's host, and wait for this recoverer.
+    pub awaited_disks: Vec<crate::DiskName>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -48,6 +48,8 @@ fn maps_each_rule_of_takeover_to_an_engine_test() {
         RecoverOnlyHeadEpoch: "rules::recovery::slow_recoverer_ignores_the_records_of_an_earlier_epoch",
         RecheckHolder: "rules::recovery::slow_recoverer_does_not_release_the_disk_of_a_new_holder",
         RecomputeDelta: "rules::recovery::recovery_keeps_a_checkpoint_that_lands_before_its_swap",
+        ProposeOnlyWhenSwappable: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
+        ConfirmJointSwap: "rules::joint_swaps::recoverer_swaps_the_head_of_a_wake_that_does_not",
         SwapHeadWithBrokenChain: "rules::recovery::recovery_fences_a_checkpoint_that_would_close_a_gap",
         OpenOnlyAfterRecovery: "rules::leases::forced_wake_returns_only_after_the_lease_has_expired",
         ValidateMainWrite: "rules::ownership::commit_that_replaces_a_deleted_seal_acknowledges_no_flush_after_the_lease",

@@ -88,6 +88,8 @@ const LEASE: TakeoverModel = TakeoverModel {
 const COMMIT_LEASE: TakeoverModel =
     TakeoverModel { recoverer_count: 1, features: &[EmptyFlushes, CommitLease], ..LEASE };
 
+const JOINT_SWAP: TakeoverModel = TakeoverModel { features: &[EmptyFlushes, CommitLease, ForcedWake], ..COMMIT_LEASE };
+
 const SEAL_LOSS: TakeoverModel =
     TakeoverModel { features: &[EmptyFlushes, CommitLease, SealLoss], witnesses: &[], ..COMMIT_LEASE };
 
@@ -255,6 +257,7 @@ fn verifies_lost_seals_and_commits() {
 #[test]
 fn verifies_commit_lease() {
     assert_properties(COMMIT_LEASE);
+    assert_properties(JOINT_SWAP);
     assert_properties(COMMIT_LEASE_WITH_LOG_SWITCH);
 }
 
@@ -315,6 +318,8 @@ define_rule_tests! {
     requires_recover_only_head_epoch: RecoverOnlyHeadEpoch, REPEATED_WAKES, HEAD_IS_ONE_GENERATION;
     requires_recheck_holder: RecheckHolder, TWO_HOLDERS, FLUSHED_WRITES_SURVIVE;
     requires_recompute_delta: RecomputeDelta, LANES, HEAD_IS_ONE_GENERATION;
+    requires_propose_only_when_swappable: ProposeOnlyWhenSwappable, JOINT_SWAP, OLD_HOLDER_IS_FENCED;
+    requires_confirm_joint_swap: ConfirmJointSwap, JOINT_SWAP, FLUSHED_WRITES_SURVIVE;
     requires_swap_head_with_broken_chain: SwapHeadWithBrokenChain, RACING_RECOVERERS, FLUSHED_WRITES_SURVIVE;
     requires_open_only_after_recovery: OpenOnlyAfterRecovery, TWO_HOLDERS, FLUSHED_WRITES_SURVIVE;
     requires_validate_main_write: ValidateMainWrite, SEAL_LOSS, OLD_HOLDER_IS_FENCED;

@@ -176,7 +176,21 @@ fn check_head_swap(world: &World, key: &str, old: &Head, new: &Head) -> anyhow::
         anyhow::ensure!(old.state == DiskState::Deleted && old.id == new.id, "{old:?} was finalized");
         return Ok(());
     }
-    anyhow::ensure!(new.id == old.id && new.swap_count == old.swap_count + 1, "{old:?} was replaced by {new:?}");
+    // A wake that publishes a recovery writes the version after the recoverer's.
+    let is_joint_swap = new.swap_count == old.swap_count + 2
+        && (name, new.epoch) == ("head.woken", old.epoch + 1)
+        && new.attachment_id != old.attachment_id
+        && new.last_holder.as_ref().is_some_and(|last| {
+            (Some(&last.holder), last.attachment_id, last.reason)
+                == (old.holder.as_ref(), old.attachment_id, wakedisk_format::ReleaseReason::Takeover)
+        });
+    if is_joint_swap {
+        world.recorder.record_event("head.recovered_by_wake", key);
+    }
+    anyhow::ensure!(
+        new.id == old.id && (new.swap_count == old.swap_count + 1 || is_joint_swap),
+        "{old:?} was replaced by {new:?}"
+    );
     anyhow::ensure!(
         new.epoch >= old.epoch && new.generation >= old.generation && new.watermark >= old.watermark,
         "{old:?} went back to {new:?}"

@@ -1,12 +1,13 @@
 //! Reads and swaps log descriptors, and the markers that list them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, timeout};
@@ -75,12 +76,13 @@ pub(crate) struct DescriptorStore {
     last_listing: Mutex<Option<(Instant, bool)>>,
     /// Lets concurrent batches share a listing.
     listing_lock: AsyncMutex<()>,
+    shared_reads: Mutex<BTreeMap<LogId, WeakShared<BoxFuture<'static, Result<StoredDescriptor>>>>>,
 }
 
 impl DescriptorStore {
     pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        let (created_log_ids, last_listing, listing_lock) = Default::default();
-        Arc::new(Self { store, hedges, environment, created_log_ids, last_listing, listing_lock })
+        let (created_log_ids, last_listing, listing_lock, shared_reads) = Default::default();
+        Arc::new(Self { store, hedges, environment, created_log_ids, last_listing, listing_lock, shared_reads })
     }
 
     fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
@@ -116,6 +118,22 @@ impl DescriptorStore {
 
     pub async fn read_descriptor(&self, class: Class, log_id: LogId) -> Result<StoredDescriptor> {
         self.read_hedged_descriptor(class, log_id, self.hedges.choose_copy_count(class, 0)).await
+    }
+
+    /// Like [`Self::read_descriptor`] in [`Class::Recovery`], but joins a read that is in flight. The result may thus have been
+    /// replaced before this call.
+    pub async fn read_shared_descriptor(self: &Arc<Self>, log_id: LogId) -> Result<StoredDescriptor> {
+        let read = {
+            let mut reads = self.shared_reads.lock();
+            reads.retain(|_, read| read.upgrade().is_some_and(|read| read.peek().is_none()));
+            reads.get(&log_id).and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                let descriptors = self.clone();
+                let read = async move { descriptors.read_descriptor(Class::Recovery, log_id).await }.boxed().shared();
+                reads.extend(read.downgrade().map(|weak| (log_id, weak)));
+                read
+            })
+        };
+        read.await
     }
 
     pub async fn has_descriptor(&self, log_id: LogId) -> bool {

@@ -1,6 +1,6 @@
 //! Waits until a disk has no holder. A forced wake first asks the holder, whether or not its log is sealed.
 
-use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, Holder, LogDescriptor, LogState};
+use wakedisk_format::{AttachmentId, DiskName, DiskState, Head, Holder, LastHolder, LogDescriptor, LogState};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -8,7 +8,7 @@ use super::interruption::InterruptionPolicy;
 use crate::bucket::{ContentVersion, StoredDescriptor, StoredHead, check_content_version};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::find_interrupted_attachment;
-use crate::takeover::{DamagePolicy, Release, SleepOutcome};
+use crate::takeover::{DamagePolicy, Release, SleepOutcome, WakeGuard};
 use crate::util::precondition::{DiskVersion, check_attachment_version};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
 
@@ -55,12 +55,22 @@ pub(super) struct ReleaseProgress {
     confirmed_epoch: Option<u64>,
     /// The attachment that is evicted, or whose holder has failed to answer or to re-attach it.
     forfeited_attachment: Option<AttachmentId>,
+    /// The caller's next step is a swap of the result, which may therefore be a proposal. Cleared by the first.
+    pub accepts_proposal: bool,
+    /// Set if the result is a proposal.
+    pub proposal_guard: Option<WakeGuard>,
 }
 
 impl ReleaseProgress {
     /// Returns whether the released `head` has every write that its contested attachment has completed.
     pub fn is_release_confirmed(&self, head: &Head) -> bool {
         (self.contested_attachment, self.confirmed_epoch) == (Some(head.attachment_id), Some(head.epoch))
+    }
+
+    /// Returns the interrupted attachment of `head`, if its holder may still have writes to add.
+    fn find_unforfeited_attachment(&self, head: &Head) -> Option<LastHolder> {
+        let last = find_interrupted_attachment(head)?;
+        (self.forfeited_attachment != Some(last.attachment_id) && !self.is_release_confirmed(head)).then_some(last)
     }
 
     /// `descriptor` is that of the log which `head` names.
@@ -123,7 +133,12 @@ impl DiskManager {
             }
             let mut observed = None;
             if let Some(holder) = stored.head.holder.as_ref().filter(|holder| Some(holder.log_id) != recovered_log) {
-                let read = self.descriptors.read_descriptor(choose_class(is_forced), holder.log_id);
+                let read = async {
+                    match is_forced {
+                        true => self.descriptors.read_shared_descriptor(holder.log_id).await,
+                        false => self.descriptors.read_descriptor(Class::Control, holder.log_id).await,
+                    }
+                };
                 let observed = observed.insert(run_until_request_end(read).await??);
                 progress.record_descriptor(&stored.head, &observed.descriptor);
                 // An eviction cannot be cancelled once it has begun.
@@ -147,7 +162,19 @@ impl DiskManager {
             if is_forced && expected_version.is_none() {
                 eviction = self.recoverer.recoveries.pending_evictions.register_eviction(&stored.head);
             }
-            match self.recoverer.release_disk(&stored, observed, evicted_attachment, damage_policy).await? {
+            let accepts_proposal = progress.accepts_proposal;
+            match self
+                .recoverer
+                .release_disk(&stored, observed, evicted_attachment, damage_policy, accepts_proposal)
+                .await?
+            {
+                Release::Proposed(proposal, guard) => {
+                    progress.accepts_proposal = false;
+                    if self.may_use_proposal(&proposal, progress).await {
+                        progress.proposal_guard = Some(guard);
+                        return check_request_scope(&*self.environment).map(|()| *proposal);
+                    }
+                }
                 Release::LogRecovered(descriptor) => {
                     progress.record_descriptor(&stored.head, &descriptor);
                     recovered_log = Some(log_id);
@@ -196,6 +223,17 @@ impl DiskManager {
         Ok(true)
     }
 
+    /// Returns whether a forced wake would swap `proposal` at once if that were the stored version.
+    async fn may_use_proposal(&self, proposal: &StoredHead, progress: &mut ReleaseProgress) -> bool {
+        if let Some(last) = progress.find_unforfeited_attachment(&proposal.head) {
+            if self.recoverer.can_reattach_promptly(&last).await {
+                return false;
+            }
+            progress.forfeited_attachment = Some(last.attachment_id);
+        }
+        progress.check_version(proposal, None).is_ok()
+    }
+
     /// `stored` is released, or names a sealed log. If its last holder can re-attach it, and so may have completed writes
     /// that the store lacks, returns the next version of the head.
     async fn wait_for_former_holder(
@@ -203,10 +241,7 @@ impl DiskManager {
         stored: &StoredHead,
         progress: &mut ReleaseProgress,
     ) -> Result<Option<StoredHead>> {
-        let Some(last) = find_interrupted_attachment(&stored.head) else { return Ok(None) };
-        if progress.forfeited_attachment == Some(last.attachment_id) || progress.is_release_confirmed(&stored.head) {
-            return Ok(None);
-        }
+        let Some(last) = progress.find_unforfeited_attachment(&stored.head) else { return Ok(None) };
         let current = run_until_request_end(self.recoverer.wait_for_reattachment(stored, &last)).await?;
         if current.is_none() {
             progress.forfeited_attachment = Some(last.attachment_id);

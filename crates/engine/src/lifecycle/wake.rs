@@ -58,7 +58,8 @@ impl DiskManager {
         expected_version: Option<ContentVersion>,
     ) -> Result<Arc<Disk>> {
         self.try_run_exclusively(name, async move |manager, name| {
-            let (manager, name, progress) = (&*manager, &name, ReleaseProgress::default());
+            let (manager, name, mut progress) = (&*manager, &name, ReleaseProgress::default());
+            progress.accepts_proposal = mode == WakeMode::Force && expected_version.is_none();
             Wake { manager, name, mode, expected_version, progress, may_have_landed: false }.open_disk().await
         })
         .await
@@ -284,6 +285,8 @@ impl Wake<'_> {
         let keys = manager.packs.keys.load_disk_keys(&head).await?;
         let opening = Opening { manager, class: self.get_class(), attachment, keys, prefetch: None };
         let (write, disk) = opening.swap_head(stored, head).await?;
+        let (HeadWrite::Written(current) | HeadWrite::Conflict(current)) = &write;
+        self.progress.proposal_guard.take().inspect(|guard| guard.record_head(current));
         if let HeadWrite::Conflict(current) = write {
             let is_followed = current.head.epoch > stored.head.epoch + 1 && (is_read || current.may_follow_own_swap);
             self.may_have_landed |= is_followed || current.head.wake_nonce == attachment.wake_nonce;

@@ -12,6 +12,7 @@ pub mod page_cache;
 mod pending_uploads;
 pub mod reader;
 pub mod rewrite;
+mod small_runs;
 pub mod views;
 pub mod writer;
 

@@ -1,13 +1,15 @@
 //! Loads pages of metadata: from memory, where they are decoded, then from the local cache, then from the store.
 
 use std::any::Any;
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Mutex as AsyncMutex;
 use wakedisk_format::{
     AccessHistory, ChangeSet, Directory, DiskId, FormatError, Location, RunUsage, StoredPage, decode_page,
 };
@@ -78,7 +80,9 @@ impl Weighter<Location, CachedPage> for PageWeighter {
 
 /// The pages of all disks. Locations are immutable, so forks share entries and none is ever stale.
 pub(crate) struct PageCache {
-    fetcher: Arc<Fetcher>,
+    pub(super) fetcher: Arc<Fetcher>,
+    /// Held during the GET of a small run, by the location of its directory.
+    pub(super) run_locks: Mutex<BTreeMap<Location, Weak<AsyncMutex<()>>>>,
     pages: quick_cache::sync::Cache<Location, CachedPage, PageWeighter, FxBuildHasher>,
 }
 
@@ -91,7 +95,11 @@ impl PageCache {
             .build()
             .expect("all options are set");
         let lifecycle = DefaultLifecycle::default();
-        Self { fetcher, pages: quick_cache::sync::Cache::with_options(options, PageWeighter, FxBuildHasher, lifecycle) }
+        Self {
+            fetcher,
+            run_locks: Mutex::default(),
+            pages: quick_cache::sync::Cache::with_options(options, PageWeighter, FxBuildHasher, lifecycle),
+        }
     }
 
     /// Returns the page at `location` if it is in memory.

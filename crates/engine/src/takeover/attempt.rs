@@ -308,7 +308,7 @@ impl<'a> LogRecovery<'a> {
         let archive = self.scope.index_archive(recoverer, log_id, &index, is_salvage);
         let (lanes, quorum, servers, table, archive) = tokio::select! {
             biased;
-            never = read_early_heads(recoverer, new_disks, &mut early_heads) => never,
+            never = read_early_heads(recoverer, takeover, new_disks, &mut early_heads) => never,
             false = is_admitted => return Ok(None),
             sealed = join5(try_join_all(lanes), quorum, servers, table, archive) => sealed,
         };
@@ -331,16 +331,22 @@ impl<'a> LogRecovery<'a> {
     }
 }
 
-/// Starts to read the head of each of `new_disks`, while the other slots are being read.
+/// Starts to read the head of each of `new_disks`, while the other slots are being read, unless a wake has read it.
 async fn read_early_heads(
     recoverer: &Recoverer,
+    takeover: &Takeover,
     mut new_disks: mpsc::UnboundedReceiver<DiskKey>,
     reads: &mut HeadReads,
 ) -> ! {
     loop {
         let key = new_disks.recv().await.expect("the index holds a sender");
-        let heads = recoverer.heads.clone();
-        let read_head = |key| async move { heads.read_existing_head(Class::Recovery.into(), &key).await };
+        let (heads, observed) = (recoverer.heads.clone(), takeover.disks.wakes.get_observed_head(&key));
+        let read_head = |key| async move {
+            match observed {
+                Some(stored) => Ok(stored),
+                None => heads.read_existing_head(Class::Recovery.into(), &key).await,
+            }
+        };
         reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());
     }
 }

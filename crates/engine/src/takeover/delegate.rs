@@ -10,15 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use wakedisk_format::{
-    ChangeSet, Location, LogId, LogState, PackId, PackPosition, RecordId, decode_peer_message, encode_peer_message,
-};
+use wakedisk_format::{Location, LogId, LogState, PackId, PackPosition, decode_peer_message, encode_peer_message};
 use wakedisk_store::{Class, Requester};
 
 use super::Recoverer;
 use super::peers::Peer;
 use super::record_keys::{DiskTenants, RecordKeys};
 use super::repack::{LoggedRecord, RepackShare, RepackedRecords, Repacker, group_by_read_unit, split_into_sequences};
+use super::repack_results::RepackResults;
 use super::servers::connect_groups;
 use super::source::LogSources;
 use super::uploads::PackUploads;
@@ -91,11 +90,11 @@ type SharePart<'a> = (Vec<&'a LoggedRecord>, u64);
 /// Returns the sequences of `records` in the order in which they are divided into shares, and those that no peer gets.
 ///
 /// Records of similar age share a host, so that blocks which were written together stay together, and each batch of a share
-/// is a dense range of the servers' journals. The recoverer keeps the newest `log_size_target` of the records on servers: it
+/// is a dense range of the servers' journals. The recoverer keeps the newest `max_retained_size` of the records on servers: it
 /// reads them in less time than the two further round trips of a peer take. See `journal/takeover-phases.md`.
 fn list_share_parts<'a>(
-    recoverer: &Recoverer,
     records: &[&'a LoggedRecord],
+    max_retained_size: u64,
     get_age: impl Fn(SlotId) -> u64,
 ) -> (Vec<SharePart<'a>>, Vec<&'a LoggedRecord>) {
     let (mut sequences_by_first_slot, mut server_sequences) = (BTreeMap::<SlotId, Vec<_>>::new(), Vec::new());
@@ -115,23 +114,25 @@ fn list_share_parts<'a>(
     let mut retained_size = 0;
     let newest_excess = server_sequences.iter().rposition(|(weight, _)| {
         retained_size += weight;
-        retained_size > recoverer.config.log_size_target
+        retained_size > max_retained_size
     });
     let retained = server_sequences.split_off(newest_excess.map_or(0, |index| index + 1));
     let server_parts = server_sequences.into_iter().map(|(weight, sequence)| (sequence, weight / SERVER_SHARE_FACTOR));
     (slot_parts.chain(server_parts).collect(), retained.into_iter().flat_map(|(_, sequence)| sequence).collect())
 }
 
-/// Repacks `records` on `peers` and on this host. Damaged records are left out, with others of their disk. `get_age`
+/// Repacks `records` on `peers` and on this host, into `results`. Damaged records are left out, with others of their disk. `get_age`
 /// estimates the order in which the slots were written.
 pub(super) async fn repack_records(
     repacker @ Repacker { recoverer, sources, .. }: Repacker<'_>,
     records: &[&LoggedRecord],
+    max_retained_size: u64,
     peers: PeerSearch,
     get_age: impl Fn(SlotId) -> u64,
-) -> BTreeMap<RecordId, ChangeSet> {
+    results: &RepackResults,
+) {
     let (share_size, (parts, retained_records)) =
-        (get_share_size(recoverer), list_share_parts(recoverer, records, get_age));
+        (get_share_size(recoverer), list_share_parts(records, max_retained_size, get_age));
     let has_several_shares = parts.iter().rev().skip(1).map(|(_, weight)| weight).sum::<u64>() >= share_size;
     let peers = &if has_several_shares { peers.await } else { Vec::new() };
     let delegated_count = peers.len() * MAX_SHARES_PER_PEER;
@@ -154,10 +155,10 @@ pub(super) async fn repack_records(
     let repack_share = async |(index, share): (usize, &RepackShare)| {
         let repack_locally = || async { share.repack(repacker).await.into_iter().flatten().flatten().collect() };
         if index >= delegated_count || share.records.is_empty() {
-            return repack_locally().await;
+            return share.repack_each(repacker, |result| results.add_records(result.unwrap_or_default())).await;
         }
         let mut request = std::pin::pin!(request_repack(repacker, &peers[index % peers.len()], share));
-        match tokio::time::timeout(PEER_HEDGE_DELAY, &mut request).await {
+        let repacked = match tokio::time::timeout(PEER_HEDGE_DELAY, &mut request).await {
             Ok(Some(repacked)) => repacked,
             Ok(None) => repack_locally().await,
             Err(_) => tokio::select! {
@@ -165,9 +166,11 @@ pub(super) async fn repack_records(
                 Some(repacked) = request => repacked,
                 repacked = repack_locally() => repacked,
             },
-        }
+        };
+        results.add_records(repacked);
     };
-    join_all(shares.iter().enumerate().map(repack_share)).await.into_iter().flatten().collect()
+    join_all(shares.iter().enumerate().map(repack_share)).await;
+    results.finish();
 }
 
 /// Returns `None` unless the peer has repacked the whole share into this host's store.

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
-use wakedisk_format::{DiskKey, DiskState, LogId, ManifestRef, decode_peer_message, encode_peer_message};
+use wakedisk_format::{DiskKey, DiskState, Head, LogId, ManifestRef, decode_peer_message, encode_peer_message};
 use wakedisk_store::{ETag, Object};
 
+use super::joint_swaps::{JointSwaps, WakeState};
 use super::peers::Peer;
 use super::{Goal, Recoverer, Role};
 use crate::bucket::StoredHead;
@@ -26,6 +27,9 @@ use crate::error::{EngineError, Result};
 /// Checksum contexts of the messages. A release that changes a message must change its context.
 const REQUEST_CONTEXT: &str = "disk updates request 2";
 const RESPONSE_CONTEXT: &str = "disk updates response 2";
+/// The same messages, followed by the [`WakeState`] of each disk and by the proposals. Release 0.5.0 refuses them.
+const WAKE_REQUEST_CONTEXT: &str = "disk updates request 3";
+const WAKE_RESPONSE_CONTEXT: &str = "disk updates response 3";
 const MAX_UPDATES_PER_RESPONSE: usize = 512;
 /// A request waits this long for an update, and is then answered without one.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +39,8 @@ const TRUST_DURATION: Duration = Duration::from_millis(1250);
 const RENEWAL_INTERVAL_COUNT: u32 = 2;
 /// The delay between two requests, in which further updates collect.
 const REQUEST_DELAY: Duration = Duration::from_millis(10);
+/// A request that has no answer this long after a wake has finished is replaced by one that reports it.
+const REPORT_DELAY: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -51,6 +57,7 @@ pub(super) struct DiskUpdates {
     entries: Mutex<BTreeMap<DiskKey, Arc<DiskEntry>>>,
     /// The disks that an operation has waited for.
     awaited_disks: watch::Sender<BTreeSet<DiskKey>>,
+    pub wakes: Arc<JointSwaps>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,8 +79,21 @@ struct DiskUpdate {
     key: DiskKey,
     revision: u64,
     manifest: ManifestRef,
-    /// The ETag and the body of a version that the log does not hold.
-    released_head: Option<(String, Vec<u8>)>,
+    /// A version that the log does not hold.
+    released_head: Option<EncodedHead>,
+}
+
+/// An ETag and a body.
+type EncodedHead = (String, Vec<u8>);
+type Proposals = Vec<(DiskKey, EncodedHead)>;
+
+fn encode_head(stored: &StoredHead) -> EncodedHead {
+    let Object { etag, bytes } = stored.encode();
+    (etag.0, bytes.into())
+}
+
+fn decode_head(key: &DiskKey, (etag, bytes): EncodedHead) -> Option<StoredHead> {
+    StoredHead::decode(key, Object { etag: ETag(etag), bytes: bytes.into() }).ok()
 }
 
 impl DiskEntry {
@@ -91,6 +111,15 @@ impl DiskUpdates {
         let entry = self.get_entry(key);
         entry.set_manifest(manifest);
         entry.revision.send_modify(|revision| *revision += 1);
+    }
+
+    /// See [`JointSwaps::try_propose`].
+    pub fn try_propose(&self, recoverer: &Recoverer, stored: &StoredHead, head: &Head) -> bool {
+        let is_proposed = self.wakes.try_propose(recoverer, stored, head);
+        if is_proposed {
+            self.get_entry(&stored.key).revision.send_modify(|revision| *revision += 1);
+        }
+        is_proposed
     }
 
     /// Returns false if the disk has been released before.
@@ -137,9 +166,8 @@ impl DiskUpdates {
         let describe_disk = |(key, known_revision): (DiskKey, u64)| {
             let entry = self.get_entry(&key);
             let revision = Some(*entry.revision.borrow()).filter(|revision| *revision > known_revision)?;
-            let object =
-                entry.release.get().filter(|stored| stored.head.state == DiskState::Live).map(StoredHead::encode);
-            let released_head = object.map(|Object { etag, bytes }| (etag.0, bytes.into()));
+            let released_head =
+                entry.release.get().filter(|stored| stored.head.state == DiskState::Live).map(encode_head);
             Some(DiskUpdate { key, revision, manifest: entry.manifest.borrow().clone(), released_head })
         };
         disks.into_iter().filter_map(describe_disk).take(MAX_UPDATES_PER_RESPONSE).collect()
@@ -157,18 +185,28 @@ impl DiskUpdates {
         let Some(peer) = peer else { return std::future::pending().await };
         let (mut awaited_disks, mut revisions) = (self.awaited_disks.subscribe(), BTreeMap::new());
         trusted_until.send_replace(Instant::now() + TRUST_DURATION);
+        let (mut wake_finishes, mut report_delay, mut is_older_peer) =
+            (self.wakes.last_finish.subscribe(), REPORT_DELAY, false);
         loop {
             awaited_disks.mark_unchanged();
+            wake_finishes.mark_unchanged();
             let attach_revision = |key: DiskKey| (key.clone(), revisions.get(&key).copied().unwrap_or(0));
             let disks = self.list_awaited_disks().into_iter().map(attach_revision).collect();
-            let request = encode_peer_message(REQUEST_CONTEXT, &UpdateRequest { log_id, disks });
+            let request = UpdateRequest { log_id, disks };
             let response = tokio::select! {
                 biased;
-                response = recoverer.peers.request_disk_updates(&peer, request) => response,
+                response = self.request_updates(recoverer, &peer, &request, &mut is_older_peer) => response,
                 () = awaited_disks.changed().then(|_| sleep(REQUEST_DELAY)) => continue,
+                () = wake_finishes.changed().then(|_| sleep(report_delay)) => {
+                    // Otherwise no request to a peer with a longer round trip would be answered.
+                    report_delay = UPDATE_TIMEOUT.min(2 * report_delay);
+                    continue;
+                }
             };
-            let UpdateResponse { updates, is_claim_active } =
-                response.and_then(|bytes| decode_peer_message(RESPONSE_CONTEXT, &bytes).ok()).unwrap_or_default();
+            let (UpdateResponse { updates, is_claim_active }, proposals) = response.unwrap_or_default();
+            report_delay = REPORT_DELAY;
+            let proposals = proposals.into_iter().filter_map(|(key, encoded)| decode_head(&key, encoded));
+            proposals.for_each(|proposal| self.wakes.set_proposal(proposal));
             for update in updates {
                 revisions.insert(update.key.clone(), update.revision);
                 self.apply_update(update);
@@ -178,11 +216,34 @@ impl DiskUpdates {
         }
     }
 
+    /// Sets `is_older_peer` once `peer` has answered only a request without the states of the wakes.
+    async fn request_updates(
+        &self,
+        recoverer: &Recoverer,
+        peer: &Peer,
+        request: &UpdateRequest,
+        is_older_peer: &mut bool,
+    ) -> Option<(UpdateResponse, Proposals)> {
+        let states = Vec::from_iter(request.disks.iter().map(|(key, _)| self.wakes.get_state(key)));
+        let has_wakes = !*is_older_peer && states.iter().any(|state| *state != WakeState::Absent);
+        if has_wakes {
+            let (message, sent_at) = (encode_peer_message(WAKE_REQUEST_CONTEXT, &(request, states)), Instant::now());
+            match recoverer.peers.request_disk_updates(peer, message).await {
+                Some(bytes) => return decode_peer_message(WAKE_RESPONSE_CONTEXT, &bytes).ok(),
+                // A refusal is prompt.
+                None if sent_at.elapsed() >= UPDATE_TIMEOUT => return None,
+                None => {}
+            }
+        }
+        let bytes = recoverer.peers.request_disk_updates(peer, encode_peer_message(REQUEST_CONTEXT, request)).await?;
+        *is_older_peer |= has_wakes;
+        Some((decode_peer_message(RESPONSE_CONTEXT, &bytes).ok()?, Proposals::new()))
+    }
+
     fn apply_update(&self, DiskUpdate { key, manifest, released_head, .. }: DiskUpdate) {
         let entry = self.get_entry(&key);
         entry.set_manifest(manifest);
-        let object = released_head.map(|(etag, bytes)| Object { etag: ETag(etag), bytes: bytes.into() });
-        if let Some(Ok(stored)) = object.map(|object| StoredHead::decode(&key, object)) {
+        if let Some(stored) = released_head.and_then(|encoded| decode_head(&key, encoded)) {
             drop(entry.release.set(stored));
         }
     }
@@ -191,11 +252,15 @@ impl DiskUpdates {
 impl Recoverer {
     /// Answers the `request` of [`Peers::request_disk_updates`](crate::Peers::request_disk_updates).
     pub async fn get_disk_updates(&self, request: &[u8]) -> Result<Bytes> {
-        let UpdateRequest { log_id, disks } = decode_peer_message(REQUEST_CONTEXT, request)
-            .map_err(|error| EngineError::InvalidArgument(format!("invalid request for disk updates: {error}")))?;
+        let (UpdateRequest { log_id, disks }, states): (_, Vec<WakeState>) =
+            decode_peer_message(WAKE_REQUEST_CONTEXT, request)
+                .or_else(|_| decode_peer_message(REQUEST_CONTEXT, request).map(|request| (request, Vec::new())))
+                .map_err(|error| EngineError::InvalidArgument(format!("invalid request for disk updates: {error}")))?;
         let takeover = self.recoveries.running.lock().get(&(log_id, Goal::Recover)).cloned();
         let takeover =
             takeover.ok_or_else(|| EngineError::Conflict(format!("this host runs no takeover of log {log_id}")))?;
+        let wakes = &takeover.disks.wakes;
+        disks.iter().zip(&states).for_each(|((key, _), state)| wakes.set_state(key, *state));
         let mut roles = takeover.role.subscribe();
         tokio::select! {
             biased;
@@ -206,6 +271,13 @@ impl Recoverer {
             takeover.claim_renewed_at.lock().elapsed() < self.config.heartbeat_interval * RENEWAL_INTERVAL_COUNT;
         let (updates, is_claim_active) =
             (takeover.disks.list_updates(disks), is_renewed && takeover.is_active_claimant());
-        Ok(encode_peer_message(RESPONSE_CONTEXT, &UpdateResponse { updates, is_claim_active }))
+        let response = UpdateResponse { updates, is_claim_active };
+        if states.is_empty() {
+            return Ok(encode_peer_message(RESPONSE_CONTEXT, &response));
+        }
+        let unreleased = response.updates.iter().filter(|update| update.released_head.is_none());
+        let proposals = unreleased.filter_map(|update| wakes.get_proposal(&update.key));
+        let proposals: Proposals = proposals.map(|proposal| (proposal.key.clone(), encode_head(&proposal))).collect();
+        Ok(encode_peer_message(WAKE_RESPONSE_CONTEXT, &(response, proposals)))
     }
 }

@@ -51,6 +51,11 @@ impl Recoverer {
         self.probe_attachment(last, FORMER_HOLDER_PROBE_TIMEOUT).await.is_some()
     }
 
+    /// Like [`Self::can_reattach`], with the timeout of a forced wake.
+    pub async fn can_reattach_promptly(&self, last: &LastHolder) -> bool {
+        self.probe_attachment(last, TAKEOVER_PROBE_TIMEOUT).await.is_some()
+    }
+
     /// Returns the host of `last` if it has its attachment open and can write to the store.
     async fn probe_attachment(&self, last: &LastHolder, answer_timeout: Duration) -> Option<Peer> {
         let peer = Peer::bind(&self.logs, &last.holder.api_url, last.holder.log_id)?;

@@ -31,7 +31,7 @@ use crate::protocol::compute_lease_expiry;
 use crate::protocol::descriptor::{claim_recovery, evict_other_attachments, finish_recovery, mark_abandoned};
 
 /// A claim that has not been renewed for this many heartbeat intervals is taken over.
-const CLAIM_INTERVAL_COUNT: u32 = 4;
+pub(super) const CLAIM_INTERVAL_COUNT: u32 = 4;
 /// A follower that the claimant does not answer polls the descriptor, without hedging. The delay grows with the time waited.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(50);
 const POLL_DELAY_DIVISOR: u32 = 32;

@@ -7,10 +7,12 @@ mod attempt;
 mod clean_up;
 mod damage;
 mod delegate;
+mod disk_groups;
 mod disk_updates;
 mod evictions;
 mod holder;
 mod index;
+mod joint_swaps;
 mod loss;
 mod lost_descriptor;
 mod machine;
@@ -25,6 +27,7 @@ mod record_keys;
 mod records;
 mod release;
 mod repack;
+mod repack_results;
 mod replay;
 mod retention;
 mod salvage;
@@ -47,6 +50,7 @@ use tokio::sync::Semaphore;
 use wakedisk_format::{AttachmentId, BucketId, LogId};
 use wakedisk_store::Environment;
 
+pub(crate) use self::joint_swaps::WakeGuard;
 pub use self::peers::{AttachmentState, BindingError, Peer, PeerBinding, Peers, SleepOutcome, TAKEOVER_PROBE_TIMEOUT};
 use self::progress::Takeover;
 pub(crate) use self::release::{DamagePolicy, Release};
@@ -115,7 +119,7 @@ pub(crate) struct Recoveries {
     pub pending_evictions: evictions::PendingEvictions,
     /// The memory of the indexes of all takeovers.
     index_bytes: Arc<AtomicU64>,
-    open_pack_bytes: Arc<AtomicU64>,
+    open_pack_usage: Arc<Mutex<open_packs::OpenPackUsage>>,
     peer_shares: Semaphore,
     streamed_disks: Semaphore,
     /// Bounds the wakes that poll their head or their holder's descriptor.
@@ -134,7 +138,7 @@ impl Default for Recoveries {
             exited_writers: Mutex::default(),
             pending_evictions: Default::default(),
             index_bytes: Arc::default(),
-            open_pack_bytes: Arc::default(),
+            open_pack_usage: Arc::default(),
             peer_shares: Semaphore::new(delegate::MAX_SHARES_PER_PEER),
             streamed_disks: Semaphore::new(MAX_STREAMED_DISKS),
             polling_wakes: Semaphore::new(4),

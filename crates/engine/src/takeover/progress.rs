@@ -26,6 +26,8 @@ pub(super) fn skip_damage<T>(is_salvage: bool, result: Result<T>) -> Result<Opti
 
 /// A takeover that has made no progress for this long lets other hosts race it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the size of a claim.
+const MAX_AWAITED_DISK_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Phase {
@@ -202,7 +204,9 @@ impl Takeover {
         };
         let is_stalled = self.is_stalled();
         let status = stall_cause.unwrap_or_else(|| phase.to_owned());
-        Claim { host_name: config.host_name.clone(), api_url: config.api_url.clone(), own_log_id, is_stalled, status }
+        let keys = self.disks.wakes.list_disks().into_iter().take(if is_stalled { 0 } else { MAX_AWAITED_DISK_COUNT });
+        let (host_name, api_url) = (config.host_name.clone(), config.api_url.clone());
+        Claim { host_name, api_url, own_log_id, is_stalled, status, awaited_disks: keys.map(|key| key.name).collect() }
     }
 
     /// `stored` is a version of the head that the log does not hold.

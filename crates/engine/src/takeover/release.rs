@@ -4,11 +4,12 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 use wakedisk_format::{AttachmentId, BlockMask, Head, LogDescriptor, LogId, ManifestRef};
 use wakedisk_store::{Class, Requester};
 
-use super::{Goal, Recoverer, TakeoverRequest};
+use super::{Goal, Recoverer, TakeoverRequest, WakeGuard};
 use crate::bucket::{StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::packs::fetcher::EntryKind;
@@ -39,6 +40,8 @@ pub(crate) enum Release {
     LogRecovered(Box<LogDescriptor>),
     /// A newer version of the head, which does not name the log.
     HeadChanged(Box<StoredHead>),
+    /// The released version, which is not stored. The caller publishes it by its own swap, and then drops the guard.
+    Proposed(Box<StoredHead>, WakeGuard),
 }
 
 impl Recoverer {
@@ -50,10 +53,14 @@ impl Recoverer {
         observed: Option<StoredDescriptor>,
         evicted_attachment: Option<AttachmentId>,
         policy: DamagePolicy,
+        accepts_proposal: bool,
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
         tracing::trace!(log = %log_id, disk = %stored.key.name, "joined the takeover");
-        self.start_preload(Class::Prefetch, &stored.head, stored.head.manifest.clone());
+        // Most disks of a log with a checkpoint table have a later manifest than their head.
+        if observed.as_ref().is_none_or(|observed| observed.descriptor.checkpoint_table.is_none()) {
+            self.start_preload(Class::Prefetch, &stored.head, stored.head.manifest.clone());
+        }
         // These reads are due within a few round trips, but on a host without log servers they would delay commits.
         let class = if self.config.log_servers.is_empty() { Class::Prefetch } else { Class::DemandRead };
         let preload_manifest = |manifest: ManifestRef| {
@@ -64,6 +71,7 @@ impl Recoverer {
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
         loop {
             let (goal, takeover) = (request.goal, self.start_takeover(request));
+            let guard = (accepts_proposal && goal == Goal::Recover).then(|| takeover.disks.wakes.register_wake(stored));
             let wait_for_release = async {
                 let released = takeover.disks.wait_for_release(&stored.key).await;
                 // A wake that was in flight on the log's host can make a released head name the log again.
@@ -73,6 +81,9 @@ impl Recoverer {
                 biased;
                 released = wait_for_release => return Ok(Release::HeadChanged(released.into())),
                 result = takeover.wait_for_result() => result,
+                Some(proposal) = OptionFuture::from(guard.as_ref().map(|guard| guard.wait_for_proposal(stored))) => {
+                    return Ok(Release::Proposed(proposal.into(), guard.expect("only a guard receives a proposal")));
+                }
                 cause = takeover.wait_for_stall(), if policy != DamagePolicy::Fail => Err(cause),
                 // The caller holds the disk's locks. The takeover has its own task, and continues.
                 () = wait_for_request_end() => return Err(EngineError::Expired),
@@ -129,10 +140,11 @@ impl Recoverer {
         stored: StoredHead,
         recovered_log: &mut Option<LogId>,
     ) -> Result<Option<StoredHead>> {
-        match self.release_disk(&stored, None, None, DamagePolicy::Fail).await {
+        match self.release_disk(&stored, None, None, DamagePolicy::Fail, false).await {
             // Each attempt has waited for the log stores.
             Err(EngineError::LogUnavailable(_)) => Ok(Some(stored)),
             Err(error) => Err(error),
+            Ok(Release::Proposed(..)) => unreachable!("accepts_proposal is false"),
             Ok(Release::HeadChanged(changed)) => Ok(Some(*changed)),
             Ok(Release::LogRecovered(log)) if log.is_evicted(stored.head.attachment_id) => Ok(None),
             Ok(Release::LogRecovered(_)) => {

@@ -9,7 +9,8 @@ use az::StrictAs;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -65,21 +66,34 @@ pub(super) struct RepackShare {
 }
 
 impl RepackShare {
-    /// Returns a result for each disk of each batch. The recoverer holds the results of all shares at once, so a disk
-    /// whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
-    pub async fn repack(&self, repacker: Repacker<'_>) -> Vec<Result<RepackedRecords>> {
+    /// Passes `handle_result` a result for each disk of each batch. The recoverer holds the results of all shares at once, so a
+    /// disk whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
+    pub async fn repack_each(&self, repacker: Repacker<'_>, handle_result: impl Fn(Result<RepackedRecords>)) {
         let recoverer = repacker.recoverer;
         let remaining_bytes = &AtomicU64::new(recoverer.config.memory_limit / EXTRA_RESULT_DIVISOR);
-        let batches = repacker.split_into_batches(&self.records);
+        let (batches, handle_result) = (repacker.split_into_batches(&self.records), &handle_result);
         let results = batches.into_iter().map(|batch| async move {
             let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
             for encoded in repacker.read_batch(batch).await {
                 disks.entry(encoded.record.id.disk_id).or_default().push(encoded);
             }
-            join_all(disks.into_values().map(|records| repacker.collect_disk(records, remaining_bytes))).await
+            let repack_disk = |records| repacker.collect_disk(records, remaining_bytes).map(handle_result);
+            join_all(disks.into_values().map(repack_disk)).await;
         });
-        join_all(results).await.into_iter().flatten().collect()
+        join_all(results).await;
     }
+
+    /// Returns the results of [`Self::repack_each`].
+    pub async fn repack(&self, repacker: Repacker<'_>) -> Vec<Result<RepackedRecords>> {
+        let results = Mutex::new(Vec::new());
+        self.repack_each(repacker, |result| results.lock().push(result)).await;
+        results.into_inner()
+    }
+}
+
+/// The spans of two batches fit in the pool.
+pub(super) fn get_max_batch_size(recoverer: &Recoverer) -> u64 {
+    recoverer.memory.get_pool_size() / 2
 }
 
 /// The range of each slot that reading some records takes.
@@ -142,13 +156,13 @@ impl<'a> Repacker<'a> {
         batches.flat_map(move |records| self.stream_groups(records)).boxed()
     }
 
-    /// Splits `records`, in order, so that the spans of two batches fit in the pool. Each batch costs a PUT per disk.
+    /// Splits `records`, in order, by [`get_max_batch_size`]. Each batch costs a PUT per disk.
     fn split_into_batches(self, records: impl IntoIterator<Item = &'a LoggedRecord>) -> Vec<Vec<&'a LoggedRecord>> {
         let (mut batches, mut spans) = (Vec::<Vec<_>>::new(), SlotSpans::default());
         for sequence in split_into_sequences(records, |record| record.dependency_count) {
             spans.add_records(&sequence);
             match batches.last_mut() {
-                Some(batch) if spans.byte_count <= self.recoverer.memory.get_pool_size() / 2 => batch.extend(sequence),
+                Some(batch) if spans.byte_count <= get_max_batch_size(self.recoverer) => batch.extend(sequence),
                 _ => {
                     spans = SlotSpans::default();
                     spans.add_records(&sequence);
@@ -236,7 +250,7 @@ impl<'a> Repacker<'a> {
         let (repacked, mut builders, mut reservation) = self.encode_group(records, reservation, &cipher, ids).await?;
         let result_reservation = reservation.split_off(compute_result_size(&repacked));
         if let Some(open_packs) = self.uploads.open_packs.as_ref().filter(|_| builders.len() == 1) {
-            builders = Vec::from_iter(open_packs.try_insert(self.recoverer, builders.remove(0)));
+            builders = Vec::from_iter(open_packs.try_insert(self.recoverer, builders.remove(0), logged.len()).await);
         }
         if builders.is_empty() {
             return Ok((repacked, result_reservation));
@@ -336,7 +350,7 @@ impl<'a> Repacker<'a> {
     }
 }
 
-fn compute_result_size(repacked: &RepackedRecords) -> u64 {
+pub(super) fn compute_result_size(repacked: &RepackedRecords) -> u64 {
     repacked.iter().map(|(_, changes)| changes.get_memory_size() as u64).sum()
 }
 

@@ -19,6 +19,7 @@ use wakedisk_store::{Class, Requester};
 use super::Recoverer;
 use super::archive::{HeldDisk, archive_disks};
 use super::delegate::{PeerSearch, check_packs, fits_in_one_share, is_repacked, repack_records};
+use super::disk_groups::{DiskGroup, split_into_groups};
 use super::index::LogIndex;
 use super::open_packs::OpenPacks;
 use super::outline::{DiskOutline, get_epoch};
@@ -27,6 +28,7 @@ use super::quorum::Quorum;
 use super::record_keys::RecordKeys;
 use super::records::DiskRecords;
 use super::repack::{LoggedRecord, Repacker};
+use super::repack_results::{ChangesByRecord, RepackResults};
 use super::source::LogSources;
 use super::uploads::{PackUploads, allocate_pack};
 use crate::bucket::{SlotId, StoredHead};
@@ -44,7 +46,6 @@ const EXTENT_SIZE: u64 = 192;
 /// How long the release of one disk waits for requests that only concern other disks.
 const OTHER_DISKS_TIMEOUT: Duration = Duration::from_secs(5);
 
-type ChangesByRecord = Arc<BTreeMap<RecordId, ChangeSet>>;
 pub(super) type HeadReads = BTreeMap<DiskKey, BoxFuture<'static, Result<StoredHead>>>;
 
 /// A disk that has records or an interim checkpoint in the log.
@@ -150,8 +151,11 @@ pub(super) async fn replay_log(
     replay.uploads.work = takeover.work.clone();
     replay.uploads.open_packs = Some(OpenPacks::default());
     let replay = &replay;
-    let groups = stream::iter([urgent, others]).chain(reads.map(|late_disk| vec![late_disk]));
-    let releases = groups.map(|disks| async move { replay.release_group(&disks).await });
+    let create_group = |disks| DiskGroup { disks, retained_size: recoverer.config.log_size_target };
+    let others = split_into_groups(recoverer, others, |disk| replay.iter_needed_records(disk).collect());
+    let groups = stream::iter([create_group(urgent)].into_iter().chain(others));
+    let groups = groups.chain(reads.map(|late_disk| create_group(vec![late_disk])));
+    let releases = groups.map(|group| async move { replay.release_group(&group).await });
     let failures = tokio::select! {
         biased;
         failures = releases.buffer_unordered(usize::MAX).concat() => failures,
@@ -246,26 +250,36 @@ impl Replay<'_> {
             && fits_in_one_share(self.recoverer, self.iter_needed_records(disk))
     }
 
-    /// Repacks the records of `disks` together, and releases them. Archives and returns those for which that fails.
-    async fn release_group(&self, disks: &[LoggedDisk]) -> Vec<(DiskKey, EngineError)> {
+    /// Repacks the records of `disks` together, and releases each once it has its own. Archives and returns those for which that fails.
+    async fn release_group(
+        &self,
+        DiskGroup { disks, retained_size }: &DiskGroup<LoggedDisk>,
+    ) -> Vec<(DiskKey, EngineError)> {
         let (log_id, disk_count) = (self.log_id, disks.len());
         let records: Vec<_> = disks.iter().flat_map(|disk| self.iter_needed_records(disk)).collect();
         let get_age = |SlotId { lane, slot }| self.seals.get(&lane).map_or(0, |seal| seal.saturating_sub(slot));
         for stored in disks.iter().flat_map(|disk| &disk.stored).filter(|stored| is_held_by(&stored.head, log_id)) {
             self.takeover.disks.publish_manifest(&stored.key, self.table.advance_head(&stored.head).manifest);
         }
-        let repacked = Arc::new(repack_records(self.get_repacker(), &records, self.peers.clone(), get_age).await);
-        tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
-        let _reservation =
-            self.recoverer.memory.charge(repacked.values().map(|changes| changes.get_memory_size() as u64).sum());
+        let results = &RepackResults::new(&self.recoverer.memory, &records);
+        self.uploads
+            .open_packs
+            .iter()
+            .for_each(|packs| packs.record_counts.lock().extend(results.iter_record_counts()));
+        let repack = async {
+            repack_records(self.get_repacker(), &records, *retained_size, self.peers.clone(), get_age, results).await;
+            tracing::debug!(log = %log_id, disk_count, record_count = records.len(), "repacked the records");
+        };
         let release = async |disk: &LoggedDisk| {
-            let error = self.release_disk(disk, &repacked).await.err()?;
+            let repacked =
+                OptionFuture::from(disk.stored.as_ref().ok().map(|stored| results.wait_for_disk(stored.head.id)));
+            let error = self.release_disk(disk, &repacked.await.unwrap_or_default()).await.err()?;
             // Slots are also missing if another host has finished the recovery meanwhile.
             tracing::warn!(disk = %disk.key.name, log = %log_id, %error, "cannot replay the disk's records");
             self.takeover.record_disk_failure(&disk.key, &error);
             Some((disk.key.clone(), error))
         };
-        let failures = join_all(disks.iter().map(release)).await;
+        let ((), failures) = futures::join!(repack, join_all(disks.iter().map(release)));
         tracing::debug!(log = %log_id, disk_count, "swapped the heads");
         let failed_disks = disks.iter().zip(&failures).filter(|(_, failure)| failure.is_some());
         let held_disks = Vec::from_iter(failed_disks.map(|(LoggedDisk { key, records, outline, .. }, _)| HeldDisk {
@@ -278,7 +292,8 @@ impl Replay<'_> {
         failures.into_iter().flatten().collect()
     }
 
-    /// Releases the awaited disks other than `known_disks`, if the log is slow to become `Recovered`.
+    /// Releases the awaited disks other than `known_disks`, if the log is slow to become `Recovered`. That waits
+    /// for the wakes of the other disks, so once one has finished, idle disks get proposals too.
     async fn release_idle_disks(&self, mut known_disks: BTreeSet<DiskKey>) -> ! {
         let release = |key: DiskKey| async move {
             let stored = self.recoverer.heads.read_existing_head(Class::Recovery.into(), &key).await;
@@ -286,11 +301,16 @@ impl Replay<'_> {
             self.release_disk(&disk, &ChangesByRecord::default()).await
         };
         let (mut releases, mut deadline) = (FuturesUnordered::new(), Instant::now() + OTHER_DISKS_TIMEOUT);
+        let wakes = &self.takeover.disks.wakes;
+        let mut wake_finishes = wakes.last_finish.subscribe();
         loop {
             tokio::select! {
                 biased;
                 // After a failure, the operation waits for the end of the takeover.
                 Some(_) = releases.next() => {}
+                _ = wake_finishes.changed() => {
+                    releases.extend(wakes.list_disks().into_iter().filter(|key| known_disks.insert(key.clone())).map(release));
+                }
                 () = sleep_until(deadline) => {
                     let keys = self.takeover.disks.list_awaited_disks().into_iter();
                     releases.extend(keys.filter(|key| known_disks.insert(key.clone())).map(release));
@@ -344,6 +364,12 @@ impl Replay<'_> {
             tracing::trace!(log = %self.log_id, disk = %stored.key.name, "stored the run");
             self.takeover.disks.publish_manifest(&stored.key, head.manifest.clone());
             self.wait_for_lease_end().await;
+            if self.takeover.disks.try_propose(self.recoverer, &stored, &head)
+                && let Some(current) = self.takeover.disks.wakes.wait_for_swap(self.recoverer, requester, &stored).await
+            {
+                stored = current;
+                continue;
+            }
             let heads = self.recoverer.heads.clone();
             let swap = async move { heads.swap_head(requester, &stored, head).await };
             stored = self.recoverer.supervisor.run_in_task("head swap", swap).await?.into_current();

@@ -157,9 +157,12 @@ async fn overtakes_stalled_prefetch_and_replaces_failed_one() {
     run_cold_start(&cluster, "disk", &image).await.0.sleep_disk("disk").await;
     for (hedge_count, max_duration) in [(2, LATENCY * 2), (1, Duration::from_secs(5))] {
         let host = start_host(&cluster, |config| config.read_hedge_count = hedge_count).await;
-        let disk = host.wake_disk("disk").await;
-        // The leaves have been requested, and the frames have not.
-        let gate = host.hold_requests(Method::Get, "packs/");
+        // By then, the index has been requested, and the frames have not.
+        let hold_frames = async {
+            tokio::time::sleep(LATENCY * 3 / 2).await;
+            host.hold_requests(Method::Get, "packs/")
+        };
+        let (disk, gate) = tokio::join!(host.wake_disk("disk"), hold_frames);
         gate.wait_until_reached().await;
         sleep_seconds(1).await;
         host.connection.clear_interceptor();
@@ -357,6 +360,7 @@ async fn limits_prefetch_in_flight_only_while_guests_flush() {
         while get_requested_bytes() == 0 {
             tokio::time::sleep(LATENCY / 4).await;
         }
+        tokio::time::sleep(LATENCY / 4).await;
         let mebibytes = get_requested_bytes() >> 20;
         assert!(expected_mebibytes.contains(&mebibytes), "flush_count={flush_count} mebibytes={mebibytes}");
         assert!(read_blocks(&disk, &image, list_chunks_backward(block_count)).await < LATENCY * 4);

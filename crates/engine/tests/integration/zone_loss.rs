@@ -22,7 +22,7 @@ const READ_RATE_PER_HOST: f64 = 176.0;
 const START_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the names and the content of `disk_count` disks, each with one record in the log of `host`, which has crashed.
-async fn crash_with_disks(host: &Host, prefix: &str, disk_count: usize) -> Vec<(String, Image)> {
+pub async fn crash_with_disks(host: &Host, prefix: &str, disk_count: usize) -> Vec<(String, Image)> {
     let names = Vec::from_iter((0..disk_count).map(|index| format!("{prefix}-{index}")));
     let disks = join_all(names.iter().map(|name| host.create_awake_disk(name))).await;
     let write_disk = async |disk: &Arc<_>| {
@@ -37,7 +37,7 @@ async fn crash_with_disks(host: &Host, prefix: &str, disk_count: usize) -> Vec<(
 }
 
 /// Wakes `disks` by force, all at once and on each of `hosts` in turn, and checks their content.
-async fn wake_on_all_hosts(hosts: &[Host], disks: &[(String, Image)]) {
+pub async fn wake_on_all_hosts(hosts: &[Host], disks: &[(String, Image)]) {
     let wake_disk = async |(host, (name, image)): (&Host, &(String, Image))| {
         let disk = host.engine.wake_disk(&parse_name(name), WakeMode::Force).await.unwrap();
         assert!(disk.read(0, image.get_block(0).len()).await.unwrap() == image.get_block(0), "name={name}");
@@ -179,7 +179,7 @@ async fn logs_of_a_lost_zone_go_to_different_hosts_although_one_is_fastest() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recovered_disk_with_few_records_takes_one_pack_one_entry_and_two_swaps() {
+async fn recovered_disk_with_few_records_takes_one_pack_and_one_swap() {
     let cluster = Cluster::default();
     let disks = crash_with_disks(&cluster.start_host().await, "disk", 10).await;
     let hosts = [cluster.start_host().await];
@@ -188,7 +188,7 @@ async fn recovered_disk_with_few_records_takes_one_pack_one_entry_and_two_swaps(
     let count_puts = |prefix| {
         requests.lock().iter().filter(|(method, key)| *method == Method::Put && key.starts_with(prefix)).count()
     };
-    assert_eq!(["packs/", "held/", "held-batches/", "heads/"].map(count_puts), [10, 8, 1, 20]);
+    assert_eq!(["packs/", "held/", "held-batches/", "heads/"].map(count_puts), [10, 8, 1, 10]);
     hosts[0].process.crash();
     cluster.assert_content(&disks[0].0, &disks[0].1).await;
 }

@@ -88,6 +88,7 @@ define_message!(Claim => ClaimMessage {
     #[prost(string, tag = "3")] status: String,
     #[prost(string, tag = "140")] api_url: String,
     #[prost(bytes = "vec", optional, tag = "141")] own_log_id: Option<IdBytes>,
+    #[prost(string, repeated, tag = "626")] awaited_disks: Vec<String>,
 });
 
 define_message!(LogStoreAddress => LogStoreMessage {

@@ -2,6 +2,7 @@
 
 use az::StrictAs;
 
+use super::export::ExportStep;
 use super::state::{
     Delta, Eviction, LogStatus, NEW_TIMER, Recoverer, RecovererStatus, Slot, State, UNUSED_ATTACHMENT_ID,
 };
@@ -23,6 +24,12 @@ pub enum RecoveryStep {
     CheckSeals,
     ReadHead,
     SwapHead,
+    /// The forced wake of `host` applies the recoverer's proposal and its own change in one swap.
+    SwapHeadAndWake {
+        host: usize,
+    },
+    /// The recoverer is told that a wake has swapped the head, which need not be so.
+    SkipSwap,
     MarkRecovered,
 }
 
@@ -39,6 +46,12 @@ impl State {
 }
 
 impl TakeoverModel {
+    fn must_check_seals(&self, recoverer: &Recoverer) -> bool {
+        self.has_feature(Feature::SealLoss)
+            && self.has_rule(Rule::CheckMainSealsAfterLease)
+            && !recoverer.has_checked_seals
+    }
+
     pub(super) fn list_recovery_steps(&self, state: &State, index: usize, mut add: impl FnMut(RecoveryStep)) {
         let recoverer = &state.recoverers[index];
         match recoverer.status {
@@ -73,15 +86,22 @@ impl TakeoverModel {
                 let skips_lease = self.has_feature(Feature::OwnRecovery)
                     && (state.get_log(recoverer.log).is_abandoned || !self.has_rule(Rule::AbandonBeforeOwnRecovery));
                 let is_lease_expired = recoverer.timer == 0 || skips_lease || !self.has_rule(Rule::WaitForLeaseExpiry);
+                let may_propose = self.has_feature(Feature::ForcedWake) && recoverer.delta.is_some();
+                if may_propose
+                    && (is_sealed && is_lease_expired && !self.must_check_seals(recoverer)
+                        || !self.has_rule(Rule::ProposeOnlyWhenSwappable))
+                {
+                    self.waking_hosts.iter().for_each(|&host| add(RecoveryStep::SwapHeadAndWake { host }));
+                    if !self.has_rule(Rule::ConfirmJointSwap) {
+                        add(RecoveryStep::SkipSwap);
+                    }
+                }
                 if recoverer.delta.is_none() && usize::from(recoverer.disk) < self.disk_count {
                     if is_sealed || !self.has_rule(Rule::SealBeforeReadingHeads) {
                         add(RecoveryStep::ReadHead);
                     }
                 } else if is_sealed && is_lease_expired {
-                    if self.has_feature(Feature::SealLoss)
-                        && self.has_rule(Rule::CheckMainSealsAfterLease)
-                        && !recoverer.has_checked_seals
-                    {
+                    if self.must_check_seals(recoverer) {
                         return add(RecoveryStep::CheckSeals);
                     }
                     add(if recoverer.delta.is_some() { RecoveryStep::SwapHead } else { RecoveryStep::MarkRecovered });
@@ -161,6 +181,14 @@ impl TakeoverModel {
                     recoverer.disk += 1;
                 }
             }
+            RecoveryStep::SwapHeadAndWake { host } => {
+                let disk = usize::from(recoverer.disk);
+                self.apply_recovery_step(state, index, RecoveryStep::SwapHead)?;
+                let is_swapped = state.recoverers[index].disk > recoverer.disk;
+                (is_swapped && state.heads[disk].epoch < self.max_epoch).then_some(())?;
+                return self.apply_export_step(state, host, disk, ExportStep::Wake);
+            }
+            RecoveryStep::SkipSwap => (recoverer.delta, recoverer.disk) = (None, recoverer.disk + 1),
             RecoveryStep::MarkRecovered => {
                 if log.status == LogStatus::Sealing || !self.has_rule(Rule::KeepRecoveredDescriptor) {
                     log.status = LogStatus::Recovered;

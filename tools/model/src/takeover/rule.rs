@@ -41,6 +41,10 @@ pub enum Rule {
     RecomputeDelta,
     /// A recoverer swaps the head of every disk that has a record, even if the chain does not advance.
     SwapHeadWithBrokenChain,
+    /// A recoverer proposes a version of a head to a wake only when it could swap the head itself.
+    ProposeOnlyWhenSwappable,
+    /// After a proposal, a recoverer finishes only once its own store has shown a later version of the head.
+    ConfirmJointSwap,
     /// A wake or re-attachment requires that the head names no log, or a `Recovered` one.
     OpenOnlyAfterRecovery,
     /// A recoverer releases no disk until a lease duration after it observed the descriptor.

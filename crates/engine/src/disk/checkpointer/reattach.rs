@@ -47,10 +47,13 @@ impl Checkpointer {
     /// Moves the disk from `old_log`, which is sealed, to an active log. Every error closes the disk.
     pub(super) async fn leave_sealed_log(&mut self, old_log: &Log) -> Result<()> {
         let requester = self.disk.get_requester(Class::Recovery);
-        let (is_evicted, current) = futures::join!(
+        let read_head = || self.services.heads.read_existing_head(requester, &self.disk.key);
+        let (is_evicted, current, has_waited) = futures::join!(
             old_log.is_evicted(self.disk.attachment_id),
-            self.services.heads.read_existing_head(requester, &self.disk.key)
+            read_head(),
+            self.services.recoverer.wait_for_forced_wake(old_log.id, self.disk.name(), self.disk.attachment_id)
         );
+        let current = if has_waited { read_head().await } else { current };
         let mut changed = current.ok().filter(|current| current.etag != self.stored.etag);
         if let Some(current) = changed.take_if(|current| !self.can_repeat_checkpoint(current, u64::MAX)) {
             return self.reattach_disk(current).await;

@@ -56,6 +56,9 @@ impl Run {
         if let Some(directory) = self.get_directory() {
             return Ok(directory);
         }
+        if mode == CacheMode::ReadWrite {
+            Box::pin(pages.preload_small_run(requester, &self.reference)).await;
+        }
         let location = self.reference.directory;
         let directory = match self.reference.layout {
             RunLayout::Format1Delta => {

@@ -19,14 +19,14 @@ pub fn rewrite_head(cluster: &Cluster, name: &str) {
     cluster.store.set_object(&key, Some(head.encode(&key)));
 }
 
-/// Starts a forced wake of `disk` that recovers the paused holder's log with `recovery_swap_count` head swaps, and
-/// then stalls before it opens the disk.
-async fn evict_without_opening(scenario: &Scenario, recovery_swap_count: usize) {
-    let wake_swap = Gate::default();
+/// Starts a forced wake of `disk` that recovers the paused holder's log, and stalls before it opens the disk.
+async fn evict_without_opening(scenario: &Scenario) {
     scenario.holder.process.pause();
-    set_script(&scenario.peer, [hold_after(HEAD_PUT, recovery_swap_count, &wake_swap)]);
+    set_script(&scenario.peer, [lose_requests(|request| request.key.starts_with("held/"))]);
     drop(start_forced_wake(&scenario.peer, "disk"));
-    wake_swap.wait_until_reached().await;
+    while !matches!(scenario.get_descriptor().state, wakedisk_format::LogState::Recovered(_)) {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
 }
 
 /// Lets the holder's next head swap land, but hides the outcome. The returned gate is reached when it is sent.
@@ -54,7 +54,7 @@ async fn replace_hidden_swap(scenario: &Scenario, head_swap: &Gate) {
 async fn holder_does_not_reattach_an_evicted_disk_that_recovery_released() {
     let mut scenario = Scenario::start().await;
     scenario.write_and_flush([0]).await;
-    evict_without_opening(&scenario, 1).await;
+    evict_without_opening(&scenario).await;
     scenario.holder.process.resume();
     assert_fenced(&scenario.disk).await;
 }
@@ -64,7 +64,7 @@ async fn holder_does_not_reattach_an_evicted_disk_that_recovery_released() {
 async fn holder_does_not_reattach_an_evicted_disk_without_records() {
     for is_head_rewritten in [false, true] {
         let scenario = Scenario::start().await;
-        evict_without_opening(&scenario, 0).await;
+        evict_without_opening(&scenario).await;
         if is_head_rewritten {
             rewrite_head(&scenario.cluster, "disk");
         }
@@ -76,7 +76,7 @@ async fn holder_does_not_reattach_an_evicted_disk_without_records() {
 #[tokio::test(start_paused = true)]
 async fn holder_does_not_reattach_an_evicted_disk_that_its_undecided_log_switch_released() {
     let scenario = Scenario::start().await;
-    evict_without_opening(&scenario, 0).await;
+    evict_without_opening(&scenario).await;
     let head_swap = hide_next_swap(&scenario);
     scenario.holder.process.resume();
     replace_hidden_swap(&scenario, &head_swap).await;

@@ -11,6 +11,7 @@ mod head_index;
 mod holder_batches;
 mod holder_index;
 mod interim;
+mod joint_swaps;
 mod label_index;
 mod leases;
 mod lost_forks;

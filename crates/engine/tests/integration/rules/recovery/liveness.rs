@@ -142,20 +142,22 @@ async fn concurrent_takeovers_keep_their_indexes_within_the_memory_limit() {
             tokio::task::yield_now().await;
         }
         assert!(join_all(flushes).await.into_iter().all(Result::unwrap));
+        host.create_awake_disk(&format!("{name}-idle")).await;
         host.process.crash();
         disks.push((name, image));
     }
     let (host, head_reads) =
         (start_passive_host(&cluster, |config| config.memory_limit = MEMORY_LIMIT).await, Gate::default());
-    // Each wake reads its head once before its takeover does.
+    // Each wake reads the head of an idle disk before its takeover reads that of the other.
     set_script(&host, [hold_after(HEAD_GET, disks.len(), &head_reads)]);
-    let wakes = Vec::from_iter(disks.iter().map(|(name, _)| start_forced_wake(&host, name)));
+    let wakes = Vec::from_iter(disks.iter().map(|(name, _)| start_forced_wake(&host, &format!("{name}-idle"))));
     sleep_seconds(3).await;
     let reserved_bytes = host.get_metric("reserved_bytes");
     assert!(reserved_bytes > 0.0 && reserved_bytes < MEMORY_LIMIT as f64, "reserved_bytes={reserved_bytes}");
     head_reads.open();
-    for (wake, (_, image)) in wakes.into_iter().zip(&disks) {
-        image.assert_equal(&*wake.await).await;
+    join_all(wakes).await;
+    for (name, image) in &disks {
+        image.assert_equal(&*start_forced_wake(&host, name).await).await;
     }
 }
 
