@@ -12,11 +12,14 @@ use self::worker_pool::WorkerPool;
 use crate::SaturatingDuration;
 
 /// The threads that run a blocking job.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Pool {
     /// CPU-bound work.
     Compute,
-    /// CPU-bound work that no flush waits for. It has its own queue, and a lower priority than all other threads.
+    /// The CPU-bound work of takeovers, which takes seconds for one log. It has its own queue, so that no flush or read
+    /// waits behind it, and the priority of `Background`. See `journal/zone-loss.md`.
+    Recovery,
+    /// CPU-bound work that no flush waits for. It has its own queue, and a lower priority than `Compute`.
     Background,
     /// File I/O, which may hang for any length of time, and so must not hold up CPU-bound work.
     Io,
@@ -109,6 +112,7 @@ pub struct SystemEnvironment {
     runtime: tokio::runtime::Handle,
     /// A fixed pool: every thread keeps an allocator heap, so threads beyond the cores only cost memory.
     workers: WorkerPool,
+    recovery_workers: WorkerPool,
     background_workers: WorkerPool,
     background_io_workers: WorkerPool,
 }
@@ -121,6 +125,7 @@ impl SystemEnvironment {
         Self {
             runtime: tokio::runtime::Handle::current(),
             workers: WorkerPool::start("compute", thread_count, 0),
+            recovery_workers: WorkerPool::start("recovery", thread_count, BACKGROUND_NICE_INCREMENT),
             background_workers: WorkerPool::start("background", thread_count, BACKGROUND_NICE_INCREMENT),
             background_io_workers: WorkerPool::start("background-io", thread_count, BACKGROUND_NICE_INCREMENT),
         }
@@ -153,6 +158,7 @@ impl Environment for SystemEnvironment {
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
             Pool::Compute => self.workers.spawn_job(job),
+            Pool::Recovery => self.recovery_workers.spawn_job(job),
             Pool::Background => self.background_workers.spawn_job(job),
             Pool::BackgroundIo => self.background_io_workers.spawn_job(job),
             Pool::Io => drop(self.runtime.spawn_blocking(job)),
@@ -176,6 +182,7 @@ async fn background_jobs_have_a_lower_priority_and_delay_no_compute_job() {
     assert_eq!(environment.run_blocking(get_nice_value).await, get_nice_value());
     let expected_value = (get_nice_value() + BACKGROUND_NICE_INCREMENT).min(19);
     assert_eq!(environment.run_job(Pool::BackgroundIo, get_nice_value).await, expected_value);
+    assert_eq!(environment.run_job(Pool::Recovery, get_nice_value).await, expected_value);
     drop(guard);
     assert_eq!(jobs.pop().unwrap().await, expected_value);
 }

@@ -1,5 +1,6 @@
 //! A simulated host process, whose tasks can be paused and crashed together.
 
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
-use wakedisk_store::Environment;
+use wakedisk_store::{Environment, Pool};
 
 use crate::{Random, task_context};
 
@@ -49,6 +50,22 @@ struct Shared {
     crash: CancellationToken,
     span: tracing::Span,
     scheduling: Mutex<Scheduling>,
+    /// `None` while jobs take no time.
+    job_queues: Mutex<Option<JobQueues>>,
+}
+
+struct JobQueues {
+    job_duration: Duration,
+    end_times: HashMap<Pool, Instant>,
+}
+
+impl JobQueues {
+    /// Returns the time at which the job ends.
+    fn add_job(&mut self, pool: Pool) -> Instant {
+        let end_time = self.end_times.entry(pool).or_insert_with(Instant::now);
+        *end_time = Instant::now().max(*end_time) + self.job_duration;
+        *end_time
+    }
 }
 
 struct Scheduling {
@@ -69,6 +86,11 @@ impl Process {
         *self.0.wall_clock_offset_seconds.lock() = seconds;
     }
 
+    /// From now on each pool runs one job at a time, which takes `job_duration`.
+    pub fn set_job_duration(&self, job_duration: Duration) {
+        *self.0.job_queues.lock() = Some(JobQueues { job_duration, end_times: HashMap::new() });
+    }
+
     /// The process's tasks run in the current tracing span.
     pub fn with_options(seed: u64, options: ProcessOptions) -> Self {
         let (random, now) = (Random::new(seed), Instant::now());
@@ -80,6 +102,7 @@ impl Process {
             started_at: now,
             crash: CancellationToken::new(),
             span: tracing::Span::current(),
+            job_queues: Mutex::default(),
             scheduling: Mutex::new(Scheduling {
                 is_paused: false,
                 resumed_at: None,
@@ -191,7 +214,13 @@ impl Environment for Process {
         tokio::spawn(task_context::attach_to(task_context::get_current(), gated_task).instrument(self.0.span.clone()));
     }
 
-    fn spawn_job(&self, _: wakedisk_store::Pool, job: Box<dyn FnOnce() + Send>) {
-        self.spawn_task(Box::pin(async move { job() }));
+    fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
+        let end_time = self.0.job_queues.lock().as_mut().map(|queues| queues.add_job(pool));
+        self.spawn_task(Box::pin(async move {
+            if let Some(end_time) = end_time {
+                tokio::time::sleep_until(end_time).await;
+            }
+            job();
+        }));
     }
 }

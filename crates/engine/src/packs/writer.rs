@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use wakedisk_cache::NewFrame;
 use wakedisk_format::{BLOCK_SIZE, CHUNK_SIZE, Fragment, Masks, PackBuilder, PackId, SectionCipher, keys};
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Pool, Requester};
 
 use super::PackStore;
 use super::fetcher::{Frames, describe_encoded_frame, get_frame_key, get_padded_length};
@@ -24,6 +24,12 @@ pub(crate) struct PackWriter<'a> {
 }
 
 impl PackWriter<'_> {
+    /// Runs CPU-bound work on the threads for the class of the requester.
+    pub async fn run_job<T: Send + 'static>(self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let pool = if self.requester.class == Class::Recovery { Pool::Recovery } else { Pool::Compute };
+        self.packs.environment.run_job(pool, job).await
+    }
+
     /// Encodes `chunks`, which are in ascending order, as one frame each.
     pub async fn encode_blocks(
         self,
@@ -74,7 +80,7 @@ impl PackWriter<'_> {
             }
             (builder, fragments, frames)
         };
-        let (builder, fragments, frames) = self.packs.environment.run_blocking(encode).await;
+        let (builder, fragments, frames) = self.run_job(encode).await;
         self.packs.fetcher.spawn_insert(self.requester.owner, frames);
         (builder, fragments)
     }

@@ -18,7 +18,7 @@ use wakedisk_format::{
     ChangeSet, DiskId, FormatError, LogId, LogStoreAddress, PackBuilder, PackId, Record, RecordDecoder, RecordId,
     SectionCipher,
 };
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Pool, Requester};
 
 use super::Recoverer;
 use super::record_keys::RecordKeys;
@@ -297,8 +297,10 @@ impl<'a> Repacker<'a> {
             let input: Vec<_> = records.iter().map(|encoded| (encoded.record.id, encoded.bytes.clone())).collect();
             // The job owns the reservation, because it keeps running if this future is dropped.
             let result;
-            (result, reservation) =
-                recoverer.environment.run_blocking(move || (merge_records(&job_keys, &input), reservation)).await;
+            (result, reservation) = recoverer
+                .environment
+                .run_job(Pool::Recovery, move || (merge_records(&job_keys, &input), reservation))
+                .await;
             match result {
                 Ok(merged) => break merged,
                 Err((index, error)) => {

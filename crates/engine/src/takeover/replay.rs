@@ -14,7 +14,7 @@ use wakedisk_format::{
     BLOCK_SIZE, BLOCKS_PER_CHUNK, BlockMask, ChangeSet, CheckpointTable, DiskEpoch, DiskKey, Head, LogArchive,
     LogDescriptor, LogId, ManifestRef, RecordId, RecoveryOutcome,
 };
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Pool, Requester};
 
 use super::Recoverer;
 use super::archive::{HeldDisk, archive_disks};
@@ -466,7 +466,7 @@ impl Replay<'_> {
                     change_sets.iter().for_each(|changes| merged.apply_change_set(changes));
                     merged
                 };
-                merged = recoverer.environment.run_blocking(apply_changes).await;
+                merged = recoverer.environment.run_job(Pool::Recovery, apply_changes).await;
                 reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
             }
         }
@@ -475,7 +475,7 @@ impl Replay<'_> {
             ids.iter().for_each(|id| merged.apply_change_set(&repacked[id]));
             merged
         };
-        let merged = recoverer.environment.run_blocking(apply_changes).await;
+        let merged = recoverer.environment.run_job(Pool::Recovery, apply_changes).await;
         reservation.resize(merged.get_metadata_count() as u64 * EXTENT_SIZE);
         Ok(merged)
     }
@@ -499,7 +499,7 @@ impl Replay<'_> {
         } else if generation == head.generation {
             return Ok((generation, head.manifest.clone()));
         }
-        let changes = recoverer.environment.run_blocking(move || changes.to_change_set()).await;
+        let changes = recoverer.environment.run_job(Pool::Recovery, move || changes.to_change_set()).await;
         reservation.resize(changes.get_memory_size() as u64);
         let LogDescriptor { log_stores, server_groups, .. } = self.descriptor;
         if !log_stores.is_empty() || !server_groups.is_empty() || self.descriptor.get_archive().is_some() {

@@ -220,3 +220,29 @@ async fn burst_of_wakes_on_a_throttled_store_takes_little_more_than_one_put_each
     let puts_per_wake = (count_puts() - previous_put_count) as f64 / names.len() as f64;
     assert!(puts_per_wake <= 1.3, "puts_per_wake={puts_per_wake} elapsed={:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_flush_does_not_queue_behind_the_jobs_of_a_takeover() {
+    const JOB_DURATION: Duration = Duration::from_millis(20);
+    const DISK_COUNT: usize = 100;
+    let cluster = Cluster::default();
+    let (holder, host) = (cluster.start_host().await, cluster.start_host().await);
+    let (disk, disks) = (host.create_awake_disk("own").await, crash_with_disks(&holder, "lost", DISK_COUNT).await);
+    host.process.set_job_duration(JOB_DURATION);
+    let mut durations = Vec::new();
+    let flush_repeatedly = async {
+        loop {
+            // A record of this size is compressed by a job.
+            Image::default().write_blocks(&disk, 0..100).await;
+            let start_time = tokio::time::Instant::now();
+            disk.flush().await.unwrap();
+            durations.push(start_time.elapsed());
+        }
+    };
+    tokio::select! {
+        () = flush_repeatedly => {}
+        () = wake_on_all_hosts(std::slice::from_ref(&host), &disks) => {}
+    }
+    let max_duration = durations.into_iter().max().unwrap();
+    assert!(max_duration < JOB_DURATION * 50, "max_duration={max_duration:?}");
+}

@@ -62,8 +62,7 @@ impl<'a> PackSink<'a> {
             self.writer.upload_pack(full_builder).await;
         }
         let mut builder = self.take_builder();
-        let (result, builder) =
-            self.writer.packs.environment.run_blocking(move || (append(&mut builder), builder)).await;
+        let (result, builder) = self.writer.run_job(move || (append(&mut builder), builder)).await;
         self.reservation.resize(builder.get_size());
         self.builder = Some(builder);
         result

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wakedisk_format::{CheckpointTable, LogDescriptor, LogId, ServerGroup};
 use wakedisk_log_protocol::{FencedStream, LogServerError, LogServerResult, StreamId};
+use wakedisk_store::Pool;
 
 pub(super) use self::clean_up::run_stream_sweeps;
 pub(crate) use self::proof::GroupView;
@@ -192,7 +193,9 @@ impl FencedGroups {
         for reader in &self.readers {
             let decode_batches = |numbers: Vec<u64>| {
                 let (reader, table) = (reader.clone(), table.clone());
-                recoverer.environment.run_blocking(move || decode_batches(&reader, &numbers, &table, is_salvage))
+                recoverer
+                    .environment
+                    .run_job(Pool::Recovery, move || decode_batches(&reader, &numbers, &table, is_salvage))
             };
             let jobs =
                 Vec::from_iter(reader.get_view().list_needed_batches().chunks(BATCHES_PER_JOB).map(<[u64]>::to_vec));
