@@ -47,6 +47,9 @@ competing request would also cancel it like any other, and the loss would be for
 My first draft checked the entries only where a reservation is cancelled or a name is looked up. But a takeover or the holder would then have read another disk at that key, and freed the
 lost disk's records. So the check is in the one function that decodes a head which was read. It costs one round trip to whoever reads another request's reservation.
 
+The pin first waited for the three reads, beside the reservation's PUT. That counts as no round trip, but the slowest of three GETs with two copies each outlasts a PUT with four: a fork took 338 and 356 ms against 300 on 0.5.0, and 363
+with the round trip. Now only the PUT of the entry in `live/` and each swap of the reservation wait for them, and the pin and the confirmation overlap both. [Figures](bugs/k533-lost-head-becomes-zeros.md).
+
 The price is that a refused request can leave its reservation at the lost key, which the operator must overwrite. A host of 0.5.0 takes it for an abandoned creation, as it would take the key itself. While such a host
 cancels a reservation whose creator has crashed, a later release can report it as damaged, since that host's entry has no id.
 
@@ -79,7 +82,7 @@ A finished head has no entry. With one object for each purged name, its loss lea
 | Test | Change, and evidence |
 |---|---|
 | The LISTs in `collection_cost` | One more, which is the cost of K721 |
-| `creates_a_thousand_forks_without_writing_the_parent` | 1,100 ms instead of 1,000: it takes 1,027 with the three further GETs of each fork |
+| `names_omit_a_deleted_head_whose_entry_a_late_put_has_created_again` | Its count of requests leaves out the poll of `gc/purged/`, as it does heartbeats. Other random draws moved that poll into the listing |
 | `no_request_takes_the_key_of_a_lost_head` | It required an absent key after the refusals. It now allows a reservation, and also checks that GC leaves it, that `fsck` reports it, and that a later `create` is refused |
 | `shares_disks_between_hosts_and_then_only_polls_the_queue` | Its hosts have a rate of 100. At 300, two hosts examined the 1,200 entries that were due together between the 32nd and the 41st second, and a host polls every 4 to 8 s, so the third got none. The test depended on the order of polls, which other random draws changed. The assertions are the same |
 | `forks_of_a_shared_base_share_its_packs_and_cache_entries` | The forks run at a latency of 1 ms. With the longer fork, the packs had grown by 154 bytes at the assertion. That is taken to be the first fork's access history, which its reads save in the background; the pack was not inspected. The assertions are the same |

@@ -25,4 +25,12 @@ four round trips again. [Both designs](../lost-and-restored-objects.md#the-check
 
 **Cost.** One PUT by GC, and one object that stays, for each purged name.
 
+**Measured.** Four runs of the three builds at once, beside other work at a load average of 84 to 171. The new one was a debug build. Each figure is a p50 in ms.
+
+| | 0.5.0 | With the round trip | Without it |
+|---|---|---|---|
+| `bench start --case fork`: fork, wake and first read | 661, 489, 397, 494 | 655, 576, 447, 596 | 571, 516, 410, 526 |
+| Its fork alone | 473, 346, 279, 336 | 508, 424, 331, 451 | 405, 363, 292, 371 |
+| `bench fork --forks 100` | 461, 401, 445, 446 | 661, 494, 582, 571 | 683, 471, 503, 404 |
+
 **Tests.** `new_disk_survives_the_return_of_a_lost_final_tombstone` and `refused_creation_loses_no_flush_of_an_awake_disk_whose_head_is_lost`, seen to fail without their parts of the fix.

@@ -16,6 +16,6 @@
 
 **The remainder.** `disk-iops` and `disk-bandwidth` bound one attachment, so a token without a rate quota exceeded them by waking again. A host now keeps what a disk's last attachment owes, for 8,192
 disks, and the next one inherits it under the same rule. The debt is judged at the rate at which it is paid: at the new limit, a wake with 1 byte/s would make any debt look like one request's. A debt for the whole
-token was rejected, because one disk's sleep would stall its others. Each further disk or host still has an allowance of its own, which only a quota bounds. The cost is that a throttled disk which is woken at once waits for its earlier requests.
+token was rejected, because one disk's sleep would stall its others. Each further disk or host still has an allowance of its own, and so does each fork in a chain of them, which only a rate quota bounds. The cost is that a throttled disk which is woken at once waits for its earlier requests.
 
 **Tests.** `repeated_sleeps_do_not_lift_a_quota` and `repeated_sleeps_do_not_lift_the_limits_of_a_disk`, seen to fail without their fixes.

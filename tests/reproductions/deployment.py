@@ -102,10 +102,6 @@ def copy_bucket(store: Server, source: str, destination: str) -> None:
     store.send_request("POST", f"/_control/buckets/{source}/copy/{destination}")
 
 
-def empty_bucket(store: Server, bucket: str) -> None:
-    store.send_request("DELETE", f"/_control/buckets/{bucket}/objects")
-
-
 def write_disk(host: Server, name: str, offset: int, data: bytes) -> None:
     """Wakes `name`, writes and flushes `data`, and sleeps it."""
     client = NbdClient(host, name)

@@ -61,9 +61,3 @@ def list_objects(store: Server, prefix: str = "", bucket: str = "wakedisk") -> d
         if not (token := re.search("<NextContinuationToken>(.*?)<", content)):
             return objects
         query["continuation-token"] = token[1]
-
-
-def flip_bit(store: Server, key: str) -> None:
-    data = bytearray(send_s3_request(store, "GET", key))
-    data[len(data) // 2] ^= 1
-    send_s3_request(store, "PUT", key, bytes(data))

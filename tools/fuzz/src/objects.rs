@@ -42,6 +42,7 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<HolderBatch>("holder batch");
     checker.check_object::<QuotaLedger>("quota ledger");
     checker.check_object::<Marker>("marker");
+    checker.check_object::<HeadEntry>("head entry");
     checker.check_object::<GroupMarker>("group marker");
     checker.check_object::<CheckpointTable>("checkpoint table");
     checker.check_object::<SnapshotPage>("snapshot page");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::keys::IndexKind;
@@ -49,6 +49,8 @@ pub(crate) struct StoredHead {
     pub may_follow_own_swap: bool,
     /// The PUTs of index entries that the creator of a reservation has started, by their keys.
     pub(super) entry_writes: BTreeMap<String, EntryWrite>,
+    /// Whether an index has the key for another head. Only the creator of a reservation with `is_key_unchecked` has it.
+    pub(super) is_key_lost: Option<Shared<BoxFuture<'static, bool>>>,
     /// The pages of snapshots that are inlined in `head`, but not in the stored object.
     loaded_pages: Arc<Vec<IdentifiedPage>>,
 }
@@ -99,6 +101,7 @@ impl StoredHead {
             etag: object.etag,
             may_follow_own_swap: false,
             entry_writes: BTreeMap::new(),
+            is_key_lost: None,
             loaded_pages: Arc::default(),
         })
     }
@@ -373,6 +376,7 @@ impl HeadStore {
         current: &StoredHead,
         mut head: Head,
     ) -> Result<HeadWrite> {
+        Self::check_reserved_key(current).await?;
         protocol::head::prepare_swap(&current.head, &mut head, self.environment.generate_random());
         if let Err(violation) = protocol::head::check_transition(&current.head, &head) {
             return Err(violation.report(&*self.environment, &Self::format_key(&current.key), &current.head, &head));
@@ -473,6 +477,7 @@ impl HeadStore {
                 is_format_5: is_finalized_object(body),
                 may_follow_own_swap: false,
                 entry_writes: BTreeMap::new(),
+                is_key_lost: None,
                 loaded_pages: Arc::default(),
             })),
             WriteOutcome::Conflict(object) => {

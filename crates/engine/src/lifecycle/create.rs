@@ -12,7 +12,7 @@ use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MA
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
-use crate::bucket::{FormatGate, HeadStore, StoredHead};
+use crate::bucket::{FormatGate, HeadStore, StoredHead, describe_lost_head};
 use crate::config::EngineConfig;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
@@ -64,7 +64,7 @@ pub struct Creation {
 /// A head that holds its key for a request, unless another request has cancelled it.
 pub(super) struct Reservation<'a> {
     pub stored: StoredHead,
-    /// Must yield true before the commit, because the head may have taken the key of a lost tombstone.
+    /// Must yield true before the commit, because the head may have taken the key of a lost one.
     pub is_newest: BoxFuture<'a, bool>,
 }
 
@@ -138,21 +138,14 @@ impl HeadCreator {
                 },
             };
             let key = DiskKey { name: name.clone(), incarnation };
-            let stored = self.create_head(key, head.clone()).await?;
+            let stored = self.heads.create_head(requester, key, head.clone()).await?.into_current();
+            if (stored.head.id, stored.head.state) == (head.id, DiskState::Deleted) {
+                self.collector.request_collection(&stored.key);
+            }
             if stored.head.state == DiskState::Live || stored.head.id == head.id {
                 return Ok(stored);
             }
         }
-    }
-
-    /// Returns the newest known version of the head at `key`, which is a tombstone of `head` if that has been cancelled.
-    async fn create_head(&self, key: DiskKey, head: Head) -> Result<StoredHead> {
-        let disk_id = head.id;
-        let stored = self.heads.create_head(Class::Control.into(), key, head).await?.into_current();
-        if (stored.head.id, stored.head.state) == (disk_id, DiskState::Deleted) {
-            self.collector.request_collection(&stored.key);
-        }
-        Ok(stored)
     }
 
     /// Reserves `name`, and commits an empty disk once the index has it. Returns its first live version, which
@@ -171,7 +164,7 @@ impl HeadCreator {
                     NameClaim::Taken(stored) => return Ok(Some((stored, false))),
                 };
             if stored.head.state != DiskState::Creating || !run_until_request_end(is_newest).await? {
-                return self.cancel_creation(stored).await.map(|_| None);
+                return self.abandon_reservation(stored).await.map(|()| None);
             }
             let mut head = stored.head.clone();
             protocol::head::commit_empty_disk(&mut head);
@@ -193,7 +186,7 @@ impl HeadCreator {
     ) -> Result<Option<Reservation<'a>>> {
         let (requester, disk_id) = (Class::Control.into(), head.id);
         let key = DiskKey { name: name.clone(), incarnation: 0 };
-        let write = pin!(self.create_head(key, Head { is_key_unchecked: true, ..head }));
+        let write = pin!(self.heads.reserve_unchecked_key(requester, key, head));
         let (write, is_newest) =
             match select(write, self.heads.is_first_incarnation_newest(requester, name).boxed()).await {
                 Either::Left(outputs) => outputs,
@@ -201,11 +194,12 @@ impl HeadCreator {
                 // The PUT fails, or leaves what a crash would. A later incarnation does not wait for the first.
                 Either::Right((false, _)) => return Ok(None),
             };
-        let stored = match write {
+        let (stored, is_unused) = match write {
             // A later incarnation does not depend on the first.
             Err(EngineError::Damaged(_)) => return Ok(None),
             result => result?,
         };
+        let is_newest = async { is_newest.await && is_unused.await }.boxed();
         Ok((stored.head.id == disk_id).then_some(Reservation { stored, is_newest }))
     }
 
@@ -234,6 +228,13 @@ impl HeadCreator {
             self.collector.request_collection(&stored.key);
         }
         Ok(stored)
+    }
+
+    /// Cancels this request's own reservation. One at the key of a lost head stays, and the next attempt reports that loss
+    /// unless the name has a later incarnation.
+    pub(super) async fn abandon_reservation(&self, stored: StoredHead) -> Result<()> {
+        let loss = describe_lost_head(&stored.key);
+        self.cancel_creation(stored).await.map(drop).or_else(|error| if error == loss { Ok(()) } else { Err(error) })
     }
 
     /// Repeats `attempt` until it has a result. The growing delays let one of several requests for a name commit before

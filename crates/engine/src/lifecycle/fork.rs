@@ -171,7 +171,7 @@ impl ForkCreation {
         self.manager.heads.index_writer.start_tenant_entry(Class::Control.into(), &mut stored, tenant_name);
         let keys = match self.manager.packs.keys.load_tenant_keys(stored.head.id, tenant.as_ref()).await {
             Ok(keys) => keys,
-            Err(error) => return creator.cancel_creation(stored).await.and(Err(error)),
+            Err(error) => return creator.abandon_reservation(stored).await.and(Err(error)),
         };
         let prefetch = manifest
             .filter(|_| self.is_woken)
@@ -195,7 +195,8 @@ impl ForkCreation {
                 Ok(fork.inspect(|_| self.start_pin_copies(pins, Pin::Fork(stored.key))))
             }
             result => {
-                let (cancellation, ()) = futures::join!(creator.cancel_creation(stored), self.delete_pin(&parent, pin));
+                let (cancellation, ()) =
+                    futures::join!(creator.abandon_reservation(stored), self.delete_pin(&parent, pin));
                 cancellation.and(result).map(|_| None)
             }
         }
@@ -245,7 +246,7 @@ impl ForkCreation {
         }
         match futures::join!(read_parent, reserve_name) {
             (Err(error), Ok(Some(reservation))) => {
-                self.manager.creator.cancel_creation(reservation.stored).await.and(Err(error))
+                self.manager.creator.abandon_reservation(reservation.stored).await.and(Err(error))
             }
             (parent, reservation) => Ok((parent?, reservation?)),
         }

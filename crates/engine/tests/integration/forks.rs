@@ -44,8 +44,8 @@ async fn creates_a_thousand_forks_without_writing_the_parent() {
     let names: Vec<String> = (0..1000).map(|index| format!("fork-{index}")).collect();
     join_all(names.iter().map(|name| host.create_fork(name, "parent", "base"))).await;
 
-    // The clock is simulated, so this counts round trips of at most 200 ms, and their wait for admission.
-    assert!(start_time.elapsed() <= Duration::from_millis(1100), "elapsed={:?}", start_time.elapsed());
+    // The clock is simulated, so this counts round trips of at most 200 ms.
+    assert!(start_time.elapsed() <= Duration::from_millis(1000), "elapsed={:?}", start_time.elapsed());
     assert!(!requests.lock().iter().any(|(method, key)| *method == Method::Put && key.starts_with("heads/parent/")));
     cluster.assert_content("fork-999", &image).await;
 

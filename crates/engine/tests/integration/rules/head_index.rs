@@ -174,7 +174,8 @@ async fn names_omit_a_deleted_head_whose_entry_a_late_put_has_created_again() {
         assert_eq!(list_entries(&cluster).len(), expected.len() + 2);
         let requests = host.record_requests();
         assert_eq!(scan_names(&host).await, expected);
-        let requests = Vec::from_iter(requests.lock().drain(..).filter(|(_, key)| !key.starts_with("logs/")));
+        let is_periodic = |key: &str| key.starts_with("logs/") || key == "gc/purged/";
+        let requests = Vec::from_iter(requests.lock().drain(..).filter(|(_, key)| !is_periodic(key)));
         assert_eq!(requests.len(), 4, "requests={requests:?}");
     }
 }
