@@ -24,5 +24,6 @@ reads a chain of 0.5.0 once in full.
 | Each head claims its id under `references/` before its first deletion | The one that is left over can be first |
 | `wakedisk gc` and `fsck` compare the ids that they read | The restored queue makes background GC come first |
 | GC deletes nothing of older disks until one scan has read every head, and written the references of all redirects and duplicates | It would work, once no host of 0.5.0 runs. It stops GC in every upgraded cluster meanwhile: two million heads take almost two hours at 300 operations a second, and the scan needs a shared position and a rule for hosts that go back. Not built |
+| The same with a cycle of the audit as that scan, and only for packs from before the upgrade | Needs no new scan, but at 2,500 disks a day for each host, a purge would leave its data stored for days after every upgrade. Not built |
 
 The audit already writes those references over time, which closes the gap for a restore that comes later. No change reaches a host of 0.5.0.
