@@ -18,6 +18,8 @@ use crate::log::Log;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// Hosts move to less loaded servers at random times within this interval, so that each sees the moves of the others.
 const REBALANCING_INTERVAL: Duration = Duration::from_secs(60);
+/// A host leaves slow servers this often, before the loss of a zone makes its flushes wait for them.
+const SLOW_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(10);
 /// For opening a stream and appending to it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A working member has this many times `OPEN_TIMEOUT`, since its request waits behind the log's appends.
@@ -25,15 +27,19 @@ const MEMBER_TIMEOUT_COUNT: u32 = 10;
 
 impl ServerLog {
     pub(super) async fn maintain_groups(self: Arc<Self>, log: Arc<Log>) {
-        let choose_rebalancing_time = || Instant::now() + log.environment.add_jitter(REBALANCING_INTERVAL);
-        let (mut next_number, mut rebalance_at) = (0, choose_rebalancing_time());
+        let choose_time = |interval| Instant::now() + log.environment.add_jitter(interval);
+        let mut schedule =
+            [(Replacement::SlowOrLoaded, REBALANCING_INTERVAL), (Replacement::Slow, SLOW_REPLACEMENT_INTERVAL)]
+                .map(|(replacement, interval)| (replacement, interval, choose_time(interval)));
+        let mut next_number = 0;
         loop {
             let has_changed = self.pool.has_changed.notified();
-            let is_rebalancing = Instant::now() >= rebalance_at;
-            if is_rebalancing {
-                rebalance_at = choose_rebalancing_time();
-            }
-            if let Some(server_indices) = self.plan_group(&log, is_rebalancing) {
+            let due = schedule.iter_mut().find(|(.., due_at)| Instant::now() >= *due_at);
+            let replacement = due.map_or(Replacement::None, |(replacement, interval, due_at)| {
+                *due_at = choose_time(*interval);
+                *replacement
+            });
+            if let Some(server_indices) = self.plan_group(&log, replacement) {
                 // A delayed request of an earlier attempt must not reach the streams of this one.
                 self.open_group(&log, next_number, &server_indices).await;
                 next_number += 1;
@@ -45,7 +51,7 @@ impl ServerLog {
 
     /// Returns the servers of a group that should replace the active one. A group with a failed member is replaced
     /// even by its other two members, because a takeover then needs only one of them.
-    fn plan_group(&self, log: &Log, is_rebalancing: bool) -> Option<Vec<usize>> {
+    fn plan_group(&self, log: &Log, replacement: Replacement) -> Option<Vec<usize>> {
         let state = self.state.lock();
         if !state.may_propose_group() {
             return None;
@@ -55,12 +61,8 @@ impl ServerLog {
         let kept_members = working_members.filter(|member| !member.is_slow);
         let members = Vec::from_iter(kept_members.map(|member| (member.published.zone.clone(), member.server_index)));
         let is_intact = active.is_some_and(|group| group.members.len() == members.len());
-        let replacement = match (is_rebalancing, is_intact) {
-            (true, _) => Replacement::SlowOrLoaded,
-            // The next group may lack a third member, and would then wait for the slower one.
-            (false, false) => Replacement::Slow,
-            (false, true) => Replacement::None,
-        };
+        // The next group may lack a third member, and would then wait for the slower one.
+        let replacement = if is_intact { replacement } else { replacement.max(Replacement::Slow) };
         let generate_random = || log.environment.generate_random();
         let selected = select_servers(self.pool.list_candidates(), &members, replacement, generate_random);
         let is_unchanged = is_intact && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));

@@ -16,6 +16,9 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A rolling restart continues soon after a server has returned, so its return must be noticed quickly.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// No new member is chosen whose status has been awaited for this long. It has probably failed with the previous member,
+/// and the attempt would delay the next group by a timeout.
+const MAX_CANDIDATE_SILENCE: Duration = Duration::from_millis(100);
 const LATENCY_SAMPLE_COUNT: usize = 8;
 const MIN_QUARANTINE: Duration = Duration::from_secs(1);
 /// A server's failures are forgotten once it has worked for this long after its quarantine.
@@ -54,6 +57,8 @@ struct Health {
     quarantine: Option<Quarantine>,
     /// Those of the latest successful requests for the status, oldest first.
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
+    /// When the request for the status that is in flight was sent.
+    requested_at: Option<Instant>,
 }
 
 /// Keeps a server that fails repeatedly out of new groups, for a time that doubles with each failure.
@@ -135,6 +140,7 @@ impl ServerPool {
         let server = &self.servers[server_index];
         loop {
             let (mut request, started_at) = (pin!(server.client.get_status()), Instant::now());
+            server.health.lock().requested_at = Some(started_at);
             let status = match timeout(STATUS_TIMEOUT, &mut request).await {
                 Ok(status) => status,
                 Err(_) => {
@@ -144,6 +150,7 @@ impl ServerPool {
                 }
             };
             let is_available = status.is_ok();
+            server.health.lock().requested_at = None;
             if is_available {
                 server.health.lock().record_latency(started_at.elapsed());
             }
@@ -218,6 +225,7 @@ impl ServerPool {
                 has_failed_recently: health.get_recent_quarantine(now).is_some(),
                 stream_count: status.open_stream_count,
                 latency: health.get_latency(),
+                is_silent: health.requested_at.is_some_and(|time| now - time > MAX_CANDIDATE_SILENCE),
             });
         }
         candidates

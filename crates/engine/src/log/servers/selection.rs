@@ -15,10 +15,11 @@ pub(super) struct Candidate {
     pub has_failed_recently: bool,
     pub stream_count: u64,
     pub latency: Duration,
+    pub is_silent: bool,
 }
 
 /// Which working members of the active group give way to a better server of their zone.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Replacement {
     None,
     Slow,
@@ -29,6 +30,7 @@ pub(super) enum Replacement {
 /// Of the servers in one zone, the least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    is_silent: bool,
     has_failed_recently: bool,
     /// Hosts leave a slow server, so it has the fewest streams, and would otherwise attract all others.
     is_slow: bool,
@@ -52,6 +54,7 @@ fn rank_candidates(candidates: &[Candidate], replacement: Replacement, generate_
         _ => find_median(candidates.iter().map(|candidate| candidate.stream_count)),
     };
     let rank_candidate = |candidate: &Candidate| Rank {
+        is_silent: candidate.is_silent,
         has_failed_recently: candidate.has_failed_recently,
         is_slow: candidate.latency > median_latency * SLOW_LATENCY_FACTOR + SLOW_LATENCY_MARGIN,
         load: candidate.stream_count.saturating_add(generate_random() % max_jitter.saturating_add(1)),
@@ -75,7 +78,7 @@ pub(super) fn select_servers(
     let keep_or_replace = |(zone, server_index): &(String, usize)| {
         let ranks = ranks_by_zone.remove(zone).unwrap_or_default();
         let own = ranks.iter().find(|rank| rank.server_index == *server_index);
-        let best = ranks.iter().min().filter(|best| !best.has_failed_recently && !best.is_slow);
+        let best = ranks.iter().min().filter(|best| !best.is_silent && !best.has_failed_recently && !best.is_slow);
         match (replacement, own.zip(best)) {
             (Replacement::Slow | Replacement::SlowOrLoaded, Some((own, best))) if own.is_slow => best.server_index,
             (Replacement::SlowOrLoaded, Some((own, best))) if best.load + 2 <= own.load => best.server_index,
@@ -84,7 +87,7 @@ pub(super) fn select_servers(
     };
     let mut selected = Vec::from_iter(members.iter().map(keep_or_replace));
     let mut others = Vec::from_iter(ranks_by_zone.into_values().filter_map(|ranks| ranks.into_iter().min()));
-    others.retain(|rank| !selected.contains(&rank.server_index));
+    others.retain(|rank| !rank.is_silent && !selected.contains(&rank.server_index));
     others.sort();
     selected.extend(others.iter().map(|rank| rank.server_index));
     selected.truncate(*SERVER_GROUP_SIZES.end());
@@ -101,6 +104,7 @@ fn hosts_that_choose_at_once_spread_over_the_less_loaded_servers() {
         has_failed_recently: false,
         stream_count: [8, 9, 10, 10, 11, 30][server_index],
         latency: Duration::ZERO,
+        is_silent: false,
     };
     let mut host_counts = [0; 6];
     for _ in 0..100 {

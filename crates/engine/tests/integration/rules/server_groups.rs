@@ -99,6 +99,24 @@ async fn leaves_a_slow_server_with_the_third_zone_and_does_not_return_to_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaves_a_slow_server_before_it_is_needed() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(9)).await;
+    let slow_index = list_groups(&scenario)[0][0];
+    scenario.holder.server_connections.0[slow_index].set_latency(20..21);
+    assert_no_flush_delayed(&mut scenario, 12).await;
+    assert!(!list_groups(&scenario).pop().unwrap().contains(&slow_index));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tries_no_other_server_of_a_silent_zone() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(9)).await;
+    sleep(Duration::from_millis(2300)).await;
+    [0, 3, 6].into_iter().for_each(|index| scenario.get_server(index).pause());
+    assert_no_flush_delayed(&mut scenario, 3).await;
+    assert_eq!(scenario.holder.get_metric("log_server_failures"), 1.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn flushes_wait_for_a_paused_member_of_a_group_of_two_only_until_it_is_replaced() {
     let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
     [0, 3].into_iter().for_each(|index| scenario.get_server(index).kill());
