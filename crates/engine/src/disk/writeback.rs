@@ -38,7 +38,11 @@ const MAX_SERVER_USED_FRACTION: f64 = 0.8;
 /// hold the limit of written data divided by `FROZEN_BYTES_DIVISOR`. One that queues frees only what it began with.
 const MIN_RUNNING_CHECKPOINT_COUNT: usize = 16;
 const FROZEN_BYTES_DIVISOR: u64 = 8;
-/// Older checkpoints do not count towards that, or a partition that refuses some disks' packs would stall all disks.
+/// Nor does a due checkpoint start once the disks' count divided by this, or `MIN_RUNNING_DUE_COUNT`, are running. The
+/// store serves disks in turn, so the many packs of a checkpoint that an overfull log waits for would each queue behind all.
+const RUNNING_DUE_DIVISOR: usize = 8;
+const MIN_RUNNING_DUE_COUNT: usize = 32;
+/// Older checkpoints do not count towards either, or a partition that refuses some disks' packs would stall all disks.
 const MAX_COUNTED_CHECKPOINT_AGE: Duration = Duration::from_secs(3);
 
 /// The components that [`run_writeback`] uses.
@@ -96,6 +100,17 @@ fn are_checkpoints_urgent(services: &WritebackServices, disks: &[Arc<Disk>]) -> 
     services.memory.get_excess_bytes() > 0
         || disks.iter().any(|disk| disk.is_near_memory_limit())
         || services.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 2 * services.config.log_size_target)
+}
+
+/// Returns the count of the checkpoints that began within `MAX_COUNTED_CHECKPOINT_AGE`, and the memory that they hold.
+fn measure_running_checkpoints(disks: &[Arc<Disk>]) -> (usize, u64) {
+    let get_frozen_bytes = |disk: &Arc<Disk>| {
+        let layers = &disk.state.lock().layers;
+        layers
+            .get_frozen_bytes()
+            .filter(|_| layers.frozen_at.is_some_and(|time| time.elapsed() < MAX_COUNTED_CHECKPOINT_AGE))
+    };
+    disks.iter().filter_map(get_frozen_bytes).fold((0, 0), |(count, sum), size| (count + 1, sum + size))
 }
 
 /// Bounds the memory of the windows, and how far apart in the log the records lie that a takeover decodes together.
@@ -182,7 +197,14 @@ impl CheckpointPacer {
         let (due, others) = waiting.split_at(due_count.max(retired_count));
         let backlogs = Vec::from_iter(others.iter().map(|((since, byte_count), _)| (*byte_count, since.elapsed())));
         let excess = select_excess_disks(&backlogs, max_logged_bytes).into_iter().map(|index| &others[index]);
-        due.iter().chain(excess).for_each(|(_, disk)| disk.request_due_checkpoint());
+        let max_count = match is_write_limited {
+            true => (disks.len() / RUNNING_DUE_DIVISOR)
+                .max(MIN_RUNNING_DUE_COUNT)
+                .saturating_sub(measure_running_checkpoints(disks).0)
+                .max(retired_count),
+            false => usize::MAX,
+        };
+        due.iter().chain(excess).take(max_count).for_each(|(_, disk)| disk.request_due_checkpoint());
     }
 }
 
@@ -204,14 +226,7 @@ fn relieve_memory_pressure(services: &WritebackServices, disks: &[Arc<Disk>], is
         let age = since.map_or(services.config.checkpoint_interval, |(since, _)| since.elapsed());
         Reverse((compute_urgency(*releasable_bytes, age), *releasable_bytes))
     });
-    let get_frozen_bytes = |disk: &Arc<Disk>| {
-        let layers = &disk.state.lock().layers;
-        layers
-            .get_frozen_bytes()
-            .filter(|_| layers.frozen_at.is_some_and(|time| time.elapsed() < MAX_COUNTED_CHECKPOINT_AGE))
-    };
-    let frozen_sizes = disks.iter().filter(|_| is_limited).filter_map(get_frozen_bytes);
-    let (mut running_count, mut frozen_bytes) = frozen_sizes.fold((0, 0), |(count, sum), size| (count + 1, sum + size));
+    let (mut running_count, mut frozen_bytes) = if is_limited { measure_running_checkpoints(disks) } else { (0, 0) };
     let max_frozen_bytes =
         if is_limited { services.memory.get_target_limit() / FROZEN_BYTES_DIVISOR } else { u64::MAX };
     for (releasable_bytes, disk) in candidates {

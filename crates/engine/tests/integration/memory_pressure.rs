@@ -40,13 +40,14 @@ async fn write_blocks(disk: Arc<Disk>, seed: u64, random_byte_count: usize, writ
 }
 
 impl BusyHost {
-    async fn start(disk_count: u64, random_byte_count: usize, memory_limit: u64) -> Self {
+    async fn start(disk_count: u64, random_byte_count: usize, configure: impl FnOnce(&mut EngineConfig)) -> Self {
         let (mut fleet, log_servers) =
             (LoadedFleet::new(), LogServers::with_options(3, 0, LogServerOptions::default()));
         let urls = log_servers.list_urls();
         fleet.cluster.log_servers = Some(log_servers);
         let configure = |config: &mut EngineConfig| {
-            (config.log_servers, config.memory_limit, config.gc.is_enabled) = (urls, memory_limit, false);
+            (config.log_servers, config.gc.is_enabled) = (urls, false);
+            configure(config);
         };
         let ((host, _), write_count) = (fleet.start_host(0, configure).await, Arc::<AtomicU64>::default());
         let start_guest = async |index| {
@@ -75,7 +76,7 @@ impl BusyHost {
 #[tokio::test(start_paused = true)]
 async fn no_write_waits_for_memory_while_checkpoints_get_few_puts() {
     // The guests write the limit in 10 s.
-    let busy = BusyHost::start(100, BLOCK_SIZE / 16, 8 << 20).await;
+    let busy = BusyHost::start(100, BLOCK_SIZE / 16, |config| config.memory_limit = 8 << 20).await;
     busy.measure_counts(None, 40).await;
     for write_rate in [Some(3.0), None] {
         let [_, delayed_count, ..] = busy.measure_counts(write_rate, 20).await;
@@ -86,7 +87,7 @@ async fn no_write_waits_for_memory_while_checkpoints_get_few_puts() {
 #[tokio::test(start_paused = true)]
 async fn incompressible_writes_recover_from_full_memory_on_a_store_that_carried_them_before() {
     const WRITE_RATE: Option<f64> = Some(80.0);
-    let busy = BusyHost::start(300, BLOCK_SIZE, 9 << 20).await;
+    let busy = BusyHost::start(300, BLOCK_SIZE, |config| config.memory_limit = 9 << 20).await;
     busy.measure_counts(None, 20).await;
     let [previous_write_count, delayed_count, previous_checkpoint_count] = busy.measure_counts(WRITE_RATE, 10).await;
     assert_eq!(delayed_count, 0.0);
@@ -103,8 +104,32 @@ async fn incompressible_writes_recover_from_full_memory_on_a_store_that_carried_
 }
 
 #[tokio::test(start_paused = true)]
+async fn overfull_log_drains_although_a_checkpoint_that_it_waits_for_has_many_packs() {
+    const LOG_SIZE_TARGET: u32 = 12 << 20;
+    const WRITE_RATE: Option<f64> = Some(50.0);
+    let configure = |config: &mut EngineConfig| {
+        (config.log_size_target, config.pack_size) = (LOG_SIZE_TARGET.into(), 256 << 10);
+    };
+    let busy = BusyHost::start(200, BLOCK_SIZE / 2, configure).await;
+    let disk = busy.host.create_awake_disk("large").await;
+    tokio::spawn(async move {
+        for first_block in (0..).step_by(16) {
+            Image::default().write_blocks(&disk, first_block..first_block + 16).await;
+            disk.flush().await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    busy.measure_counts(WRITE_RATE, 20).await;
+    let get_size_factor = || busy.host.get_metric("log_bytes") / f64::from(LOG_SIZE_TARGET);
+    busy.measure_counts(Some(5.0), 25).await;
+    assert!(get_size_factor() > 3.0, "the log is not overfull: size_factor={}", get_size_factor());
+    busy.measure_counts(WRITE_RATE, 35).await;
+    assert!(get_size_factor() < 3.0, "size_factor={}", get_size_factor());
+}
+
+#[tokio::test(start_paused = true)]
 async fn disks_whose_packs_are_refused_do_not_stall_the_others() {
-    let busy = BusyHost::start(200, BLOCK_SIZE, 6 << 20).await;
+    let busy = BusyHost::start(200, BLOCK_SIZE, |config| config.memory_limit = 6 << 20).await;
     let [previous_write_count, ..] = busy.measure_counts(None, 10).await;
     let disks = busy.host.engine.get_open_disks();
     let prefixes = Vec::from_iter(disks.iter().step_by(4).map(|disk| keys::format_packs_prefix(disk.id())));
@@ -119,7 +144,7 @@ async fn disks_whose_packs_are_refused_do_not_stall_the_others() {
 #[tokio::test(start_paused = true)]
 async fn due_checkpoints_yield_to_a_throttling_store_for_a_bounded_time_and_catch_up_without_a_burst() {
     const DISK_COUNT: u32 = 200;
-    let busy = BusyHost::start(DISK_COUNT.into(), 64, 1 << 30).await;
+    let busy = BusyHost::start(DISK_COUNT.into(), 64, |_| {}).await;
     busy.measure_counts(None, 60).await;
     let [.., steady_count] = busy.measure_counts(None, 10).await;
     let throttle_store = async |seconds| {
