@@ -14,7 +14,7 @@ use crate::config::EngineConfig;
 use crate::log::{Log, OwnLogs, ServerPool};
 use crate::metrics::Counters;
 use crate::pacing::checkpoints::{
-    CheckpointSchedule, MIN_CHECKPOINT_INTERVAL, choose_checkpoint_interval, compute_max_log_span, compute_urgency,
+    CheckpointSchedule, choose_checkpoint_interval, choose_overfull_interval, compute_max_log_span, compute_urgency,
     exceeds_put_share, select_excess_disks,
 };
 use crate::pacing::postponement::{Postponement, WriteShortageDetector};
@@ -154,7 +154,8 @@ impl CheckpointPacer {
         let equal_interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
         if let Some(log) = log.as_ref().filter(|log| log.get_retained_bytes() > 3 * config.log_size_target) {
             self.postponement = Postponement::default();
-            let max_interval = if log.is_link_full() { FULL_LINK_INTERVAL } else { MIN_CHECKPOINT_INTERVAL };
+            let max_interval = choose_overfull_interval(config, disk_count, throttle_factor)
+                .max(if log.is_link_full() { FULL_LINK_INTERVAL } else { Duration::ZERO });
             return Some(CheckpointLimits { interval: equal_interval.min(max_interval), max_logged_bytes: u64::MAX });
         }
         // A server reads any ranges, so quiet disks may stay in its log for as long as that has room. A takeover then

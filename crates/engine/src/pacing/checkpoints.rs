@@ -103,6 +103,14 @@ pub(crate) fn choose_checkpoint_interval(
     Duration::saturating_from_secs_f64(interval).max(MIN_CHECKPOINT_INTERVAL).min(max_interval)
 }
 
+/// Returns the time between two checkpoints of each of `disk_count` disks while the log is overfull. A store that
+/// throttles gets only twice their share of PUTs: further refusals would delay the last ones, which the log waits for.
+pub(crate) fn choose_overfull_interval(config: &EngineConfig, disk_count: usize, throttle_factor: f64) -> Duration {
+    let seconds = disk_count as f64 / (2.0 * get_put_rate(config, 1.0));
+    let seconds = if throttle_factor > super::MIN_THROTTLE_FACTOR { seconds } else { 0.0 };
+    Duration::saturating_from_secs_f64(seconds).max(MIN_CHECKPOINT_INTERVAL)
+}
+
 /// Returns the longest time for which the log has room to keep records, if it stores `bytes_per_second`.
 pub(crate) fn compute_max_log_span(config: &EngineConfig, bytes_per_second: f64) -> Duration {
     let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
