@@ -52,7 +52,7 @@ impl HeadStore {
         let is_lost = self.environment.run_detached(read_entries).boxed().shared();
         let (heads, owned_key) = (self.clone(), key.clone());
         let is_used = self.environment.run_detached(async move { heads.has_used_marker(requester, &owned_key).await });
-        let stored = match self.write_first_version(requester, &key, Head { is_key_unchecked: true, ..head }).await? {
+        let stored = match self.write_first_version(requester, &key, protocol::head::mark_key_unchecked(head)).await? {
             HeadWrite::Conflict(stored) => stored,
             HeadWrite::Written(mut stored) => {
                 let (writer, entry_key) = (self.index_writer.clone(), IndexKind::Live.format_entry_key(&key));

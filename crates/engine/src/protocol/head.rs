@@ -141,6 +141,11 @@ pub(crate) fn reserve_fork(empty: Head) -> Head {
     Head { state: DiskState::Creating, reservation: Some(Reservation::Fork), ..empty }
 }
 
+/// Rule `KeepKeyOfIndexedHead`: returns `reservation` for a key whose index entries have not been read.
+pub(crate) fn mark_key_unchecked(reservation: Head) -> Head {
+    Head { is_key_unchecked: true, ..reservation }
+}
+
 /// Rule `CommitOnlyReservation`. The caller has pinned `snapshot`, and then confirmed it.
 pub(crate) fn commit_fork(head: &mut Head, parent: Parent, snapshot: &Snapshot) {
     assert_eq!(head.reservation.take(), Some(Reservation::Fork), "disk {} is not reserved for a fork", head.id);

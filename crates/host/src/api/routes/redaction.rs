@@ -14,11 +14,12 @@ use crate::auth::tokens::Principal;
 /// The fields that can quote a failure of the host, which need not concern the caller's disk.
 const DIAGNOSTIC_FIELDS: [&str; 5] = ["message", "error", "stall_reason", "failure", "cause"];
 /// The first segments of the keys that have a disk's name or id. A test checks them against `docs/internals/formats.md`.
-const DISK_KEY_KINDS: [&str; 14] = [
+const DISK_KEY_KINDS: [&str; 16] = [
     "backups",
     "deleted",
     "heads",
     "held",
+    "held-batches",
     "labels",
     "live",
     "owned",
@@ -29,6 +30,7 @@ const DISK_KEY_KINDS: [&str; 14] = [
     "snapshots",
     "tenants",
     "undeletes",
+    "used",
 ];
 
 fn redact_keys(text: &str, name_prefix: &str) -> String {
