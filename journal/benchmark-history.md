@@ -200,3 +200,112 @@ One run each of 0.2.0, by the [documented method](benchmarks-before-0.5.0.md#a-f
 | `sqlite-jobs`: wait; cost | 2.99 s; $1,365 | 2.95 s; $1,435 |
 | `large-flush-cost`: log stores; host | $5,147; $6,600 | $1,193; $2,025 |
 | Its flushers: p50; MB/s | 37; 269 | 144; 90 |
+
+## Suspected regressions of 0.6.0
+
+Release builds of 0.5.0 and `0a38d5c8` ran on an idle 32-core virtual machine, under the load generator and store of the latter. A cell is a median and its range.
+
+### Random reads and the serial flush: noise
+
+Two series of three runs had shown vhost-user-blk's random reads [10 to 29% slower](bugs/k600-vhost-client-blocks-host.md), a file's 6% slower, and a serial flush on log servers at 0.56 ms
+instead of 0.49. A variant had the suspected changes undone: `write` instead of Linux AIO for notifications, and no population or copy of FUSE buffers.
+
+The first attempt alternated whole runs of `bench io --size 128M --duration 300ms`, and could not resolve 10%. Pinning did not help: the variant was the fastest without it, and the slowest with it.
+
+| Thousands of reads a second | Runs | 0.5.0 | `0a38d5c8` | Variant |
+|---|---|---|---|---|
+| vhost-user-blk, depth 1 | 6 | 14.0 (12.7–15.9) | 14.3 (13.2–15.6) | 15.0 (12.5–18.6) |
+| Depth 32 | 6 | 77 (63–105) | 74 (59–93) | 86 (69–109) |
+| All processes on four cores, depth 1 | 6 | 18.7 (14.1–20.7) | 17.5 (15.4–29.0) | 15.1 (13.4–16.9) |
+| Depth 32 | 6 | 119 (64–177) | 105 (71–142) | 80 (63–159) |
+| File, depth 1 | 3 | 5.5 (5.4–6.1) | 5.2 (5.1–5.3) | 5.6 (5.6–6.4) |
+| Depth 32 | 3 | 25.9 (25.6–26.0) | 24.9 (24.0–26.6) | 25.3 (23.6–25.4) |
+
+In the second, four clusters stayed up and took turns of 120 ms, 15 for each depth, through a patch of the generator. The fourth was another 0.5.0, as a control.
+A ratio is the median over turns of the rate divided by that of 0.5.0 in the same cycle.
+
+| | Turns | `0a38d5c8` | Variant | Control | Host's CPU µs per read: 0.5.0; `0a38d5c8`; variant; control |
+|---|---|---|---|---|---|
+| vhost-user-blk, depth 1 | 90 | 1.00 | 1.03 | 1.08 | 93; 103; 89; 91 |
+| Depth 32 | 90 | 0.97 | 1.05 | 1.04 | 13.7; 15.0; 12.8; 13.2 |
+| On four cores, depth 1 | 45 | 1.00 | 1.10 | 0.86 | 67; 62; 55; 89 |
+| Depth 32 | 45 | 1.00 | 1.05 | 0.88 | 11.9; 11.7; 10.7; 17.0 |
+| File, depth 1 | 45 | 1.02 | 0.98 | 1.00 | 115; 101; 113; 110 |
+| Depth 32 | 45 | 0.99 | 1.00 | 1.00 | 53; 52; 56; 54 |
+
+The new build is as fast as 0.5.0, and two clusters of one build differ by up to 14%. A cluster tends to keep its speed from turn to turn, so the
+independent samples are the three or six clusters, not the turns. The variant is 3 to 10% ahead in all four rows of vhost-user-blk, so AIO may cost a few percent, which the
+control's spread hides. The first attempt suggested that populating buffers costs a file 6%; the second refuted that. Nothing was changed.
+
+In six runs of 2 s, a serial flush on log servers took 0.54 (0.51–0.57) ms with 0.5.0 and 0.53 (0.46–0.55) with `0a38d5c8`, and 571 and 559 µs of the host's CPU time, which includes busy polling.
+
+### Forks: one more round trip
+
+Each of 100 forks at once took 356 (347–392) ms with 0.5.0 and 442 (426–465) with `0a38d5c8`, in nine runs. A fork now looks its name up in the index before it reserves it (rule `KeepKeyOfIndexedHead`).
+Three runs of `bench start`, beside 16 other benchmarks and with stolen CPU time, point to that lookup:
+
+| p50 | 0.5.0 | `0a38d5c8` | Without the lookup's GET of the head | Without the lookup |
+|---|---|---|---|---|
+| Fork, wake and first read | 424 (391–463) | 518 (467–592) | 510 (452–579) | 451 (391–493) |
+
+In those runs, each of 1,000 forks at once took 2,466 (968–4,379) and 3,872 (1,960–5,406) ms, which mostly shows the overload.
+
+### A snapshot's p99 among many forks: not reproduced
+
+It was reported as 530 ms with 0.4.0 and 880 with 0.5.0, without the command. In every candidate, 0.5.0 is the faster one.
+
+| p99 of the snapshot of an awake disk | Runs | 0.4.0 | 0.5.0 | `0a38d5c8` |
+|---|---|---|---|---|
+| `bench fork --forks 100 --data-size 64M`, nine at once | 9 | 490 (462–679) | 362 (336–498) | 380 (327–455) |
+| Its p50 | 9 | 331 (301–340) | 195 (156–220) | 205 (193–226) |
+| `bench fork`, 17 benchmarks at once | 6 | 612 (546–741) | 382 (341–506) | 353 (337–448) |
+| `bench start --case snapshot --duration 10s`, the same | 3 | 1,561 (586–1,818) | 312 (300–357) | 356 (305–368) |
+| On a busy machine, with a debug build of 0.4.0: `bench jobs --trace git --disks 60 --lifecycle-fraction 1` | 3 | 1,108 (1,104–2,250) | 501 (478–543) | |
+| The same, serial snapshots beside 100 forks a second of other disks; of that disk | 1 | 706; 530 | 394; 381 | |
+| Beside 300 a second of other disks | 1 | 3,048 | 430 | |
+
+The 530 fits `bench fork` with 0.4.0. That benchmark takes its snapshots before its forks, and its p99 is the slowest of 50, so one stall of the machine sets it.
+That may explain the 880, but no run of 0.5.0 exceeded 543. Two samples are slow in most runs: the 48th snapshot of the sleeping disk in both releases (353 and 270 ms), and the 30th of the awake disk (432 and 361).
+
+## 0.5.0 against 0.6.0
+
+Release builds on an idle 32-core virtual machine, in three rounds, under the newer build's load generator and store. The hypervisor stole up to 3% of a round's CPU time.
+The ratio is that of the medians, and bold ones are over 10% worse.
+
+### Before the last changes
+
+Jobs that wait for the store ran with both builds at once, up to 14 together. The others alternated.
+
+| Job | 0.5.0 | `252f1015` | Ratio |
+|---|---|---|---|
+| Serial flush p50; host's CPU µs | 50.9 (48.8–57.4); 2,685 | 51.5 (50.6–52.0); 2,717 | 1.01 |
+| With log servers | 0.54 (0.51–0.56); 575 | 0.54 (0.51–0.57); 566 | 0.99 |
+| 5,000 flushes/s p50; CPU µs | 96 (96–106); 300 | 99 (96–104); 299 | 1.02 |
+| Their p99 | 184 (181–217) | 184 (177–209) | 1.00 |
+| With log servers p50; CPU µs | 1.57 (1.52–1.61); 304 | 1.47 (1.37–1.49); 282 | 0.94 |
+| Their p99 | 6.2 (6.0–6.7) | 5.4 (5.3–6.3) | 0.87 |
+| 800 disks at 5/s on log servers, after 22 s, two runs: p50; p99; CPU µs | 1.93–2.03; 5.3–10.4; 366 | 1.93–2.01; 5.4–6.0; 384 | 1.00 |
+| Flush of 16 MiB | 187 (179–188) | 189 (186–197) | 1.01 |
+| With log servers | 48 (42–59) | 57 (44–64) | **1.18** |
+| Sequential write, MB/s | 1,210 (1,189–1,370) | 1,200 (1,152–1,393) | 0.99 |
+| Incompressible | 995 (974–1,010) | 991 (977–993) | 1.00 |
+| Cold sequential read, MB/s | 1,565 (1,499–1,841) | 1,686 (1,429–1,806) | 1.08 |
+| Incompressible | 1,492 (1,437–1,532) | 1,600 (1,400–1,626) | 1.07 |
+| Cached reads at depth 1, thousands/s | 7.8 (7.6–9.9) | 8.4 (7.2–9.8) | 1.08 |
+| At depth 32 | 80 (67–88) | 68 (57–92) | **0.84** |
+| Random writes at depth 32 | 63 (58–79) | 73 (67–76) | 1.16 |
+| Lone wake to first read, median of five | 197 (177–213) | 257 (208–287) | **1.31** |
+| 100 wakes at once, p50 | 341 (281–342) | 272 (257–338) | 0.80 |
+| Each of 100 forks, p50 | 377 (347–400) | 413 (376–591) | 1.09 |
+| Fork, wake and first read, p50 | 377 (374–432) | 431 (427–491) | **1.14** |
+| Snapshot, p50 | 208 (175–213) | 189 (170–212) | 0.91 |
+| Sleep, p50 | 216 (185–218) | 195 (177–202) | 0.90 |
+| Forced takeover, last of 100 disks | 2,544 (2,529–2,600) | 2,363 (2,355–2,582) | 0.93 |
+| With log servers | 1,268 (1,261–1,366) | 1,140 (1,081–1,256) | 0.90 |
+| Last of 800 disks at 5/s | 2,823 (2,762–2,867) | 2,743 (2,735–2,850) | 0.97 |
+| At a skewed 25/s with log servers, onto three busy hosts | 2,730 (2,514–2,999) | 2,250 (2,244–2,452) | 0.82 |
+| Crash, longest pause | 2,007 (1,828–2,050) | 2,963 (2,879–3,022) | **1.48** |
+| With log servers | 1,506 (1,482–1,609) | 2,378 (2,340–2,449) | **1.58** |
+| Upgrade, longest pause | 285 (241–295) | 278 (254–287) | 0.98 |
+
+The lone wake has the same round trips in both builds: with `--profile 300ms`, two for the wake and four up to the first read.

@@ -21,4 +21,4 @@ Descriptors that arrive unasked were left out, and became [K795](k795-lingering-
 **Tests.** `full_blocking_call_descriptor_stalls_no_thread` and `refuses_descriptors_whose_use_could_wait_for_another_process`. Both were seen to fail without the fix.
 
 **Measured.** `bench io --protocol vhost-user-blk`, two series of three alternating runs on 32 idle cores, thousands of random reads a second. Depth 1: 21.0 → 17.7 and 16.8 → 16.0. Depth 32: 150 → 106
-and 104 → 93. The old build alone ranged from 91 to 153, and 0.6 µs for each notification does not explain the first series. The cause of the rest was not isolated.
+and 104 → 93. The old build alone ranged from 91 to 153, and 0.6 µs for each notification does not explain the first series. A [longer comparison](../benchmark-history.md#random-reads-and-the-serial-flush-noise) showed that the rest was noise.
