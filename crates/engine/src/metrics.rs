@@ -75,6 +75,7 @@ define_counters! {
     server_batch_count => "log_server_batches", "Batches sent to log servers, each counted once";
     server_check_count => "log_server_checks", "Checks of ownership sent to log servers, each counted once";
     server_fallback_record_count => "log_server_fallback_records", "Records that went to the main bucket because fewer than two log servers answered in time";
+    server_removed_member_count => "log_server_removed_members", "Lost log servers that were removed from a retired group, which saves its checkpoints";
     server_spilled_record_count => "log_server_spilled_records", "Large records that went to the main bucket because of their size, or because the link was full";
     sealed_log_count => "sealed_logs", "Times that another host sealed this host's log";
     recovery_count => "recoveries", "Logs that this host recovered";

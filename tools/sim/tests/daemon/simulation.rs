@@ -76,6 +76,7 @@ const REQUIRED_LOG_SERVER_EVENTS: &[&str] = &[
     "guest.zombie_flush",
     "log_server_batches",
     "log_server_fallback_records",
+    "log_server_removed_members",
     "oracle.takeover_waited",
 ];
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::Instant;
-use wakedisk_format::LogDescriptor;
+use wakedisk_format::{LogDescriptor, ServerGroup};
 
 use super::sender::{ServerLog, must_spill};
 use crate::log::destination::{Admission, FastTier, LogDestination};
@@ -32,6 +32,11 @@ impl LogDestination for ServerLog {
     fn record_heartbeat(&self, log: &Log, previous: &LogDescriptor, descriptor: &LogDescriptor) {
         let unused_streams = self.state.lock().record_heartbeat(&descriptor.server_groups);
         self.unused_streams.lock().extend(unused_streams);
+        let has_shrunk = |group: &&ServerGroup| {
+            previous.server_groups.iter().any(|old| old.number == group.number && old.members != group.members)
+        };
+        let removed_count = descriptor.server_groups.iter().filter(has_shrunk).count();
+        log.counters.server_removed_member_count.fetch_add(removed_count as u64, Relaxed);
         self.truncate_streams(log, &previous.server_groups, &descriptor.server_groups);
         self.delete_unused_streams(log);
     }
