@@ -61,8 +61,13 @@ impl ServerLog {
         let kept_members = working_members.filter(|member| !member.is_slow);
         let members = Vec::from_iter(kept_members.map(|member| (member.published.zone.clone(), member.server_index)));
         let is_intact = active.is_some_and(|group| group.members.len() == members.len());
-        // The next group may lack a third member, and would then wait for the slower one.
-        let replacement = if is_intact { replacement } else { replacement.max(Replacement::Slow) };
+        // Without a third member every flush waits for the slower one, and a server with few streams may have a slow drive.
+        let has_spare = members.len() > SERVER_WRITE_QUORUM;
+        let replacement = match replacement {
+            Replacement::None if is_intact => Replacement::None,
+            _ if has_spare => replacement,
+            _ => Replacement::Slow,
+        };
         let generate_random = || log.environment.generate_random();
         let selected = select_servers(self.pool.list_candidates(), &members, replacement, generate_random);
         let is_unchanged = is_intact && selected.iter().eq(members.iter().map(|(_, server_index)| server_index));

@@ -19,7 +19,7 @@ pub(super) struct Candidate {
 }
 
 /// Which working members of the active group give way to a better server of their zone.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Replacement {
     None,
     Slow,

@@ -108,6 +108,20 @@ async fn leaves_a_slow_server_before_it_is_needed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn group_of_two_does_not_move_to_an_unused_server_with_a_slow_drive() {
+    let mut scenario = Scenario::start_with_servers(LogServers::new(6)).await;
+    [0, 3].into_iter().for_each(|index| scenario.get_server(index).kill());
+    assert_no_flush_delayed(&mut scenario, 2).await;
+    let member = list_groups(&scenario).pop().unwrap()[0];
+    scenario.get_server((member + 3) % 6).set_sync_time(Duration::from_millis(20));
+    for log_id in 0..3 {
+        let stream = wakedisk_log_protocol::StreamId { bucket_id: 0, log_id, group_number: 0 };
+        scenario.get_server(member).run_request(wakedisk_log_protocol::Request::Open { stream }).unwrap();
+    }
+    assert_no_flush_delayed(&mut scenario, 65).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn tries_no_other_server_of_a_silent_zone() {
     let mut scenario = Scenario::start_with_servers(LogServers::new(9)).await;
     sleep(Duration::from_millis(2300)).await;
