@@ -32,7 +32,7 @@ the other guests' sockets meanwhile, so it would help only a host with one busy 
   needed a rule for changing it. Instead a host with servers always has a commit lease of 400 ms, which checks renew when it is
   idle, and reads of the descriptor while the servers are down. Its heartbeat lease of 63 s is all that an outage of the bucket needs.
 - **Every retired group is released early,** also one whose members all work. Telling the cases apart would need the health of
-  servers that the host no longer uses.
+  servers that the host no longer uses. That was [reversed later](retired-server-groups.md).
 
 ## What each change gained
 
@@ -106,6 +106,30 @@ latency of that case has yet to be measured on an idle one.
 Each of these removals fails a test in `rules::server_commits` or `rules::server_groups`: the second answer, distinct members, publication
 before use, the heartbeat lease and its length, a check that follows its flush, checkpoints before a floor rises or a group is dropped,
 publication before truncation, checks of an idle host, and the two rules for servers that are slow but answer.
+
+## The wait for a batch's turn
+
+At full size, 6 ms of a mean flush were neither the network's round trip nor a sync, and were blamed on this wait. Four histograms now divide it. With all changes of 95df3347, in two runs:
+
+| Mean, ms | The flush | In the host's queue | Until a quorum | Of that, behind the server's previous sync | Its own write and sync | A probe's round trip |
+|---|---|---|---|---|---|---|
+| Steady load | 16.4 | 0.67 | 9.7 | 0.86 | 1.65 | 7.0 |
+| Beside sandboxes | 11.7 | 0.41 | 8.2 | 0.70 | 1.34 | 6.4 |
+
+So the guess was mostly wrong. The mean sync, 0.9 ms, understates a batch's, since more batches share a slow one. And 3 to 6 ms pass before a record enters the log or after it is durable, which includes the wait for its disk's earlier
+records, and for a core on hosts with steal.
+
+One cause in the host was real. Batches were paced by the previous round trip, and at most 16 were in flight, so those were used up whenever the next one took a third longer. They are now paced by the age of the oldest
+one in flight, with up to 64. Through a proxy with a round trip of 2 to 7 ms that stalls for 15 ms during 8% of the time, at 4,000 flushes/s on a busy machine:
+
+| Three alternating runs | In the host's queue, ms | Batches/s | Host CPU per flush, µs |
+|---|---|---|---|
+| By the previous round trip | 1.11, 1.11, 2.17 | 1,007, 1,456, 1,023 | 168, 193, 158 |
+| **By the oldest batch** | 0.63, 0.56, 0.56 | 1,165, 1,282, 1,290 | 174, 167, 172 |
+
+The flushes' own latency varied by more than that. In simulated time, when the round trip grows from 4 to 40 ms, the slowest flush takes under 47 ms instead of 66.
+
+The server's part is an estimate, and was left alone. It is the remainder of the connection's previous sync, and a second connection [doubles the server's CPU time](guest-executor.md#smaller-changes) to overlap that.
 
 ## Requests to the bucket
 

@@ -35,6 +35,25 @@ Checkpoints remain for a group that is left with one member, or whose second mem
 - **Retired streams counted as a server's load** for a minute instead of 5 s, so hosts would have kept leaving a server that they had already relieved. A server now counts only
   streams with a batch or check in the last 3 s. One of 0.5.0 counts them all, which only unbalances it.
 
+## Gain
+
+By itself, on one busy machine: four hosts with 200 disks and 400 flushes/s each, and 12 servers of which a zone's four are stopped. Three alternating runs.
+
+| PUTs/s in the 15 s | Before the stop | After it |
+|---|---|---|
+| dfededc3 | 52, 52, 52 | 109, 111, 119 |
+| With this change | 51, 51, 51 | 59, 63, 62 |
+
+At full size, together with postponed checkpoints and [fewer changes](log-server-selection.md), steady load took 3,300 PUTs/s instead of 9,000, and the survivors' checkpoints beside
+sandboxes were 95,000 instead of 382,000, in a recovery that was also shorter.
+
+A host of 0.5.0 recovered every flush of a shrunk group after the loss of the host and a second server, in 0.7 s and with servers of either release.
+
+## Tests
+
+Each test in `rules::retired_groups` fails with its mechanism disabled: with checkpoints for every retired group or for none, without the removal, with the removal from an active group or beside an
+incomplete member, without the limit on groups, and with retired streams counted as load.
+
 ## Cost
 
 A takeover fences up to 16 groups instead of 8. A restarted server keeps its old stream, untruncated, beside the new one until the regular checkpoints, so its use of space can
