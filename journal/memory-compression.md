@@ -37,6 +37,7 @@ The simulated figures are from `memory_pressure.rs`, with one mechanism switched
 | **Long intervals end gradually** | Simulated: at most 12 checkpoints in a second instead of 73. The real host's burst of 76 a second at 31 s became 36 | This load lies at the threshold of long intervals, and now keeps them: its log has 560 MiB instead of 400 |
 
 At full size, with everybody's changes up to 95df3347, no write waited for memory during the loss of a zone. Beside 1,000 sandboxes a second, writes waited on one host of 83, which had lost much CPU time to steal.
+Compression took 0.1 cores of each host under steady load, and 0.2 to 0.3 during the loss. While the store throttled the recovery, a survivor's checkpoints fell from 25 PUTs/s to about 10.
 
 ## Rejected
 
@@ -56,4 +57,5 @@ At full size, with everybody's changes up to 95df3347, no write waited for memor
 ## What still stands in the way
 
 Data that does not compress gains no room. At 16 KiB and 2:1, the same load has a log of 1 GiB before the shortage, so nothing is postponed, and writes wait for memory after 5 to 10 s of it.
+A lasting shortage uses up the postponement: beside the sandboxes, checkpoints took 24 to 51 PUTs/s of each survivor during the recovery, whose logs grew to 985 MiB, near their bound.
 Packs that disks share would [remove the trade-off](checkpoint-bill.md#options) between PUTs and memory.

@@ -128,6 +128,20 @@ async fn overfull_log_drains_although_a_checkpoint_that_it_waits_for_has_many_pa
 }
 
 #[tokio::test(start_paused = true)]
+async fn overfull_log_that_waits_for_one_disk_does_not_keep_the_store_at_its_limit() {
+    const LOG_SIZE_TARGET: u32 = 10 << 20;
+    const WRITE_RATE: f64 = 100.0;
+    let busy = BusyHost::start(300, BLOCK_SIZE / 2, |config| config.log_size_target = LOG_SIZE_TARGET.into()).await;
+    let prefix = keys::format_packs_prefix(busy.host.engine.get_open_disks()[0].id());
+    let _gate = busy.host.hold_requests(Method::Put, prefix);
+    busy.measure_counts(Some(10.0), 26).await;
+    assert!(busy.host.get_metric("log_bytes") > 3.0 * f64::from(LOG_SIZE_TARGET), "the log is not overfull");
+    busy.measure_counts(Some(WRITE_RATE), 3).await;
+    let [.., checkpoint_count] = busy.measure_counts(Some(WRITE_RATE), 4).await;
+    assert!(checkpoint_count < 0.8 * 4.0 * WRITE_RATE, "checkpoint_count={checkpoint_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn disks_whose_packs_are_refused_do_not_stall_the_others() {
     let busy = BusyHost::start(200, BLOCK_SIZE, |config| config.memory_limit = 6 << 20).await;
     let [previous_write_count, ..] = busy.measure_counts(None, 10).await;
