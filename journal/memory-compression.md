@@ -33,11 +33,14 @@ The simulated figures are from `memory_pressure.rs`, with one mechanism switched
 | **Due checkpoints are postponed** during a shortage | The third column against the second | A takeover of such a host reads up to twice as much, and the loss of all its servers loses more flushes |
 | **A bound on the checkpoints that run for memory** | Incompressible data, simulated: 9.9 writes for each checkpoint in the shortage instead of 6.0, against 10.8 before it. Afterwards 598 of 600 writes/s instead of 319 | None seen. With a quarter or a sixteenth of the memory as the bound, 9.8 and 9.9 |
 | **A bound on the due ones** | Simulated: a full log drains in 25 s, instead of not within 40 | None seen |
-| **An overfull log's interval** follows the PUT budget while the store throttles, instead of 1 s | The real host with data of 2:1: the log falls from 1.9 GiB to 0.6 within 15 s. Before, it stayed full for all 30 to 40 s observed, in four runs | While the log is full, a flush can wait 16 s for its checkpoint |
+| **An overfull log's interval** follows the PUT budget while the store throttles, instead of 1 s | The real host with data of 2:1: the log falls from 1.9 GiB to 0.6 within 15 s. Before, it stayed full for all 30 to 40 s observed, in four runs. Simulated: 62 checkpoints a second instead of all the 97 that the store accepts | While the log is full, a flush can wait 16 s for its checkpoint |
 | **Long intervals end gradually** | Simulated: at most 12 checkpoints in a second instead of 73. The real host's burst of 76 a second at 31 s became 36 | This load lies at the threshold of long intervals, and now keeps them: its log has 560 MiB instead of 400 |
 
 At full size, with everybody's changes up to 95df3347, no write waited for memory during the loss of a zone. Beside 1,000 sandboxes a second, writes waited on one host of 83, which had lost much CPU time to steal.
 Compression took 0.1 cores of each host under steady load, and 0.2 to 0.3 during the loss. While the store throttled the recovery, a survivor's checkpoints fell from 25 PUTs/s to about 10.
+
+On an idle machine, three alternating runs of 0.5.0 and 252f1015, which has others' changes too, gave ratios of 1.01 for a serial flush and 0.99 for a sequential writer's rate. The host of 800 disks took 384 µs of CPU time for a flush
+instead of 366, in two runs. A lone writer's flushes of 16 MiB took 1.01 times as long, and with log servers 1.05, 0.97 and 1.32 times. In one run of each, such a writer caused no compression.
 
 ## Rejected
 
