@@ -62,10 +62,24 @@ when a run of 503s begins. p99 of flushes in ms, with 57 writes a second (the te
 | The old delays before the window, minimum 1 | 352 to 390 (5) | 235 |
 | The same without the checkpoints' delay | 365 to 391 (5) | 228 |
 | Minimum 2, GC has one delay | 345 to 401 (6) | 191 |
-| **Minimum 2, GC has up to 5 delays instead of 21** | 343 to 383 (8), 1 above 380 | **193** |
+| Minimum 2, GC has up to 5 delays instead of 21 | 343 to 383 (8), 1 above 380 | 193 |
+| **Minimum 2, 21 delays, and no prompt retries for checkpoints that can wait** | 345, 355 (2) | Passed |
+
+I first chose five delays, after one passing run of the other tests. When the limit drops suddenly during GC, its p99 was then above the 900 ms that the test allows for 4 of 8 seeds, against none before.
+With 21 delays it was 3 of 12, and with the checkpoints' doubling backoff too, 0 of 7, at 692 to 849 ms.
 
 So the delay stays, for the writes of GC and the checkpoints that can wait. Without GC's promotion after 10 s of backlog, a store that refuses half of all requests
 gained 500 commit objects a minute.
+
+## The end of a window
+
+The windows first vanished 2 s after the last 503, as before. With real hosts under an overload of sandboxes, that released backlogs of thousands at once: in such intervals 72% of the operations' GETs and
+40% of the heartbeats were refused, and `dev-store` ran out of descriptors. The machine's load was 190, so that run's times mean nothing. A window with a backlog now doubles in each round trip. The simulated figures above changed by at most 0.5 s; that run was not repeated.
+
+## No copies in a burst
+
+Hedged copies doubled the requests of an unthrottled recovery, and were most of the first 2 s of every burst at full size, before the first 503 had arrived. A burst ends with its last request, and the
+hedging budget reaches only the first hundred disks. So no request gets copies while 384 of its class and direction, or 160 of recovery, are in flight. A takeover's claim and the reads that commits wait for keep theirs.
 
 ## Cost
 

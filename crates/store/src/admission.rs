@@ -19,7 +19,8 @@ use crate::waiter_queue::WaiterQueue;
 
 /// The weight of one response in `WindowGroup::throttled_fraction`.
 const RESPONSE_WEIGHT: f64 = 0.02;
-/// The windows end this long after the last 503.
+/// A window ends this long after the last 503. One that has waiters first doubles in each round trip until they are
+/// admitted, because a whole backlog at once would get the requests of all ranks refused.
 const WINDOW_RETENTION: Duration = Duration::from_secs(2);
 /// A directory is hot after this many 503s, until it has had none for `REFUSAL_RETENTION`.
 const HOT_REFUSAL_COUNT: u32 = 16;
@@ -90,8 +91,10 @@ impl State {
 
     fn expire_windows(&mut self) {
         for group in &mut self.groups {
-            if group.throttled_at.take_if(|time| time.elapsed() >= WINDOW_RETENTION).is_some() {
-                group.queues.iter_mut().for_each(|queue| queue.window = RequestWindow::default());
+            group.throttled_at.take_if(|time| time.elapsed() >= WINDOW_RETENTION);
+            if group.throttled_at.is_none() {
+                let idle_queues = group.queues.iter_mut().filter(|queue| queue.waiters.is_empty());
+                idle_queues.for_each(|queue| queue.window = RequestWindow::default());
             }
         }
     }
@@ -149,7 +152,12 @@ impl Drop for WindowPermit {
     fn drop(&mut self) {
         let Some(admission) = self.admission.take() else { return };
         let state = &mut admission.0.lock();
-        state.groups[self.directories as usize].queues[self.class as usize].running_count -= 1;
+        let group = &mut state.groups[self.directories as usize];
+        let queue = &mut group.queues[self.class as usize];
+        queue.running_count -= 1;
+        if group.throttled_at.is_none() {
+            queue.window.widen();
+        }
         admission.admit_waiters(state);
     }
 }
@@ -190,7 +198,7 @@ impl Admission {
         is_retry: bool,
     ) -> Option<WindowPermit> {
         let Requester { class, owner } = requester;
-        if requester == Requester::LOG_METADATA || class.get_rank().is_none() {
+        if !requester.has_window() {
             return None;
         }
         let permit = match self.enter_or_enqueue(class, owner, key, is_retry) {
@@ -263,12 +271,15 @@ impl Admission {
         class == Class::Gc || class == Class::Checkpoint && !self.0.lock().are_checkpoints_urgent
     }
 
-    /// Returns whether `class` has a window, and requests of any class for `key` are limited.
-    pub fn is_throttled(&self, class: Class, key: &str) -> bool {
+    pub fn count_running_requests(&self, class: Class) -> usize {
+        self.0.lock().groups.iter().map(|group| group.queues[class as usize].running_count).sum()
+    }
+
+    /// Returns whether a window limits the requests of any class for `key`.
+    pub fn is_throttled(&self, key: &str) -> bool {
         let state = &mut *self.0.lock();
         state.expire_windows();
-        let queues = &state.groups[state.classify_key(key) as usize].queues;
-        class.get_rank().is_some() && queues.iter().any(|queue| queue.window.is_limited())
+        state.groups[state.classify_key(key) as usize].queues.iter().any(|queue| queue.window.is_limited())
     }
 }
 

@@ -103,6 +103,10 @@ impl Requester {
     /// For the few writes of operations that are on a deadline: a takeover's claim, or what a log's truncation
     /// needs. They do not queue behind a burst while the store throttles.
     pub const LOG_METADATA: Self = Self { class: Class::Control, owner: u128::MAX };
+
+    pub(crate) fn has_window(self) -> bool {
+        self != Self::LOG_METADATA && self.class.get_rank().is_some()
+    }
 }
 
 impl From<Class> for Requester {

@@ -58,6 +58,11 @@ impl RequestWindow {
         self.0.is_some()
     }
 
+    /// Follows each request of the class once the store has stopped throttling.
+    pub fn widen(&mut self) {
+        self.0 = self.0.map(|size| size + 1.0);
+    }
+
     pub fn record_success(&mut self, rank: Rank) {
         if let Some(size) = &mut self.0 {
             *size += rank.get_parameters().increase * (1.0 + 2.0 * FAIRNESS_SIZE / (FAIRNESS_SIZE + *size));

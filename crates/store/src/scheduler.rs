@@ -14,7 +14,11 @@ use crate::waiter_queue::WaiterQueue;
 /// For each unit of the throttle factor above one.
 const DELAY_PER_THROTTLE_FACTOR: Duration = Duration::from_millis(50);
 /// A write of GC waits for the end of a run of 503s for at most this many delays.
-const MAX_GC_DELAY_COUNT: usize = 5;
+const MAX_GC_DELAY_COUNT: usize = 21;
+/// So many requests of one class in flight are a burst. Thirty starts a second have about half as many, with their copies.
+const BURST_REQUEST_COUNT: usize = 384;
+/// So many requests of recovery are a burst for all classes: the first reads of the recovered disks follow.
+const RECOVERY_BURST_REQUEST_COUNT: usize = 160;
 
 struct RequestQueue {
     concurrency_limit: usize,
@@ -121,6 +125,18 @@ impl Scheduler {
                 break;
             }
         }
+    }
+
+    /// Returns whether a request may be sent more than once. A burst waits for its last request, which the hedging budget
+    /// does not reach, so its copies only take connections, CPU time and the store's burst allowance.
+    pub fn is_hedging_allowed(&self, requester: Requester, direction: Direction, key: &str) -> bool {
+        let admission = self.get_admission(direction);
+        let count_recovery_requests =
+            || self.admissions.iter().map(|admission| admission.count_running_requests(Class::Recovery)).sum::<usize>();
+        !requester.has_window()
+            || !admission.is_throttled(key)
+                && admission.count_running_requests(requester.class) < BURST_REQUEST_COUNT
+                && count_recovery_requests() < RECOVERY_BURST_REQUEST_COUNT
     }
 
     pub async fn acquire_permit(&self, requester: Requester, direction: Direction, key: &str) -> Permit {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
 use crate::Method;
 
 /// Counts from a request's latest progress, so a slow link fails no request.
@@ -19,6 +22,26 @@ const SLOW_RESPONSE_COUNT: u32 = 4;
 
 fn get_shortest_timeout(byte_count: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+/// What the slowest link that the timeouts allow for carries within the longest one.
+const MAX_REPEATED_BYTES: u64 = BASE_TIMEOUT.as_secs() * MAX_MULTIPLIER as u64 * MIN_BYTES_PER_SECOND;
+
+/// Bounds the bytes in flight of the GETs that have timed out. Concurrent responses share the link, so behind a proxy that
+/// hides their progress, all would otherwise time out together again.
+pub(crate) struct RepeatedDownloads(Semaphore);
+
+impl Default for RepeatedDownloads {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_REPEATED_BYTES.saturating_as()))
+    }
+}
+
+impl RepeatedDownloads {
+    pub async fn acquire_permit(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        let permit = self.0.acquire_many(byte_count.min(MAX_REPEATED_BYTES).saturating_as()).await;
+        permit.expect("the semaphore is never closed")
+    }
 }
 
 #[derive(Default)]

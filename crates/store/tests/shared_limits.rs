@@ -3,13 +3,16 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use wakedisk_store::{Backend, Class, Direction, ETag, ListPage, Object, PutCondition, Requester, Store, StoreError};
+use wakedisk_store::{
+    Backend, Class, Direction, ETag, ListPage, Method, Object, PutCondition, Requester, Store, StoreError,
+};
 use wakedisk_test_support::{Process, Random};
 
 const HOST_COUNT: usize = 125;
@@ -199,5 +202,29 @@ async fn readers_of_a_hot_directory_delay_neither_a_takeover_nor_the_reads_of_ot
     for _ in 0..5 {
         let seconds = measure_burst(&stores[..1], Class::Recovery, 200, "r").await;
         assert!(seconds <= 1.0, "seconds={seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_get_no_copies_during_a_burst() {
+    for (burst_class, burst_size, expected_count) in
+        [(Class::Control, 100, 3), (Class::Control, 800, 1), (Class::Recovery, 100, 3), (Class::Recovery, 400, 1)]
+    {
+        let store = connect_hosts(1).remove(0);
+        for (index, steps) in (0..burst_size).zip(["r", "w"].into_iter().cycle()) {
+            tokio::spawn(run_steps(store.clone(), burst_class.into(), format!("disk-{index}"), steps));
+        }
+        sleep(Duration::from_millis(1)).await;
+        let count_requests =
+            || Method::ALL.map(|method| store.get_counters(Class::Control, method).request_count.load(Relaxed));
+        let [previous_get_count, previous_put_count, ..] = count_requests();
+        let requester = Class::Control.into();
+        tokio::join!(
+            store.get_hedged(requester, "a/key", None, 3),
+            store.put_immutable_hedged(requester, "a/key", Bytes::new(), 3)
+        );
+        let [get_count, put_count, ..] = count_requests();
+        let counts = [get_count - previous_get_count, put_count - previous_put_count];
+        assert_eq!(counts, [expected_count; 2], "burst_class={burst_class:?} burst_size={burst_size}");
     }
 }

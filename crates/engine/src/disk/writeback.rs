@@ -99,7 +99,10 @@ fn should_postpone_checkpoints(services: &WritebackServices, log: &Log, is_write
 fn are_checkpoints_urgent(services: &WritebackServices, disks: &[Arc<Disk>]) -> bool {
     services.memory.get_excess_bytes() > 0
         || disks.iter().any(|disk| disk.is_near_memory_limit())
-        || services.logs.get_newest().is_some_and(|log| log.get_retained_bytes() > 2 * services.config.log_size_target)
+        || services
+            .logs
+            .get_newest()
+            .is_some_and(|log| log.get_retained_bytes() > 3 * services.server_pool.get_limited_size_target())
 }
 
 /// Returns the count of the checkpoints that began within `MAX_COUNTED_CHECKPOINT_AGE`, and the memory that they hold.

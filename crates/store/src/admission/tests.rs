@@ -27,21 +27,28 @@ async fn only_a_run_of_refusals_limits_requests_and_only_while_it_lasts() {
     for class in [Class::Control, Class::DemandRead, Class::Prefetch] {
         assert_eq!(acquire_all(&admission, class, "key").len(), UNLIMITED_COUNT, "class={class:?}");
     }
-    assert!(!admission.is_throttled(Class::Control, "key"));
+    assert!(!admission.is_throttled("key"));
     record_responses(&admission, 2);
-    assert!(admission.is_throttled(Class::Control, "key") && !admission.is_throttled(Class::Commit, "key"));
-    let running = acquire_all(&admission, Class::Control, "key");
+    assert!(admission.is_throttled("key"));
+    let mut running = acquire_all(&admission, Class::Control, "key");
     assert_eq!(running.len(), 4);
     for requester in [Requester::LOG_METADATA, Class::Commit.into(), Class::Heartbeat.into()] {
         assert!(admission.enter_window(requester, "key", false).now_or_never().unwrap().is_none());
     }
 
-    let mut waiter = Box::pin(admission.enter_window(Class::Control.into(), "key", false));
-    assert!((&mut waiter).now_or_never().is_none());
+    // The backlog is admitted in doubling rounds, and other classes are not limited meanwhile.
+    let mut waiters =
+        Vec::from_iter((0..120).map(|_| admission.enter_or_enqueue(Class::Control, 0, "key", false).err().unwrap()));
     tokio::time::advance(WINDOW_RETENTION).await;
-    admission.record_response("key", false);
-    assert!(waiter.now_or_never().is_some());
+    assert_eq!(acquire_all(&admission, Class::DemandRead, "key").len(), UNLIMITED_COUNT);
+    for expected_count in [8, 16, 32, 64] {
+        drop(running);
+        running = Vec::from_iter(waiters.iter_mut().filter_map(|waiter| waiter.try_recv().ok()));
+        assert_eq!(running.len(), expected_count);
+    }
+    drop(running);
     assert_eq!(acquire_all(&admission, Class::Control, "key").len(), UNLIMITED_COUNT);
+    assert!(!admission.is_throttled("key"));
 }
 
 #[tokio::test(start_paused = true)]

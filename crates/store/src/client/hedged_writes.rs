@@ -91,7 +91,7 @@ impl Store {
         body: Bytes,
         copy_count: usize,
     ) {
-        if copy_count > 1 {
+        if self.is_hedged(requester, Direction::Write, key, copy_count) {
             let mut responses = self.spawn_put_copies(requester, key, &body, &PutCondition::None, copy_count);
             while let Some(response) = responses.recv().await {
                 if response.is_ok() {
@@ -138,7 +138,7 @@ impl Store {
         copy_count: usize,
     ) -> (WriteOutcome, bool) {
         let send_count = AtomicU64::new(0);
-        if copy_count > 1
+        if self.is_hedged(requester, Direction::Write, key, copy_count)
             && let Some(outcome) =
                 Box::pin(self.race_copies(requester, key, &body, &condition, copy_count, &send_count)).await
         {

@@ -17,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::socket::SharedSocketState;
 
 const AGENT: HeaderValue = HeaderValue::from_static(concat!("wakedisk/", env!("CARGO_PKG_VERSION")));
+/// An idle connection keeps its read buffer, which grows to this size with the responses.
+const MAX_BUFFER_SIZE: usize = 64 << 10;
 
 /// A socket with any layers of TLS and tunnels.
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -40,7 +42,8 @@ impl Connection {
         socket: SharedSocketState,
         forwarding_proxy: Option<Intercept>,
     ) -> hyper::Result<Self> {
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        let (sender, driver) =
+            http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(stream)).await?;
         Ok(Self { sender, driver: Some(Box::pin(driver)), socket, forwarding_proxy })
     }
 

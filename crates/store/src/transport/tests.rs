@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use futures::StreamExt;
 use object_store::client::HttpRequestBody;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
@@ -205,4 +206,19 @@ async fn refuses_an_unencrypted_url_by_default() {
     let client = TransportConnector.connect(&ClientOptions::new()).unwrap();
     let error = send_request(&client, &format!("http://{address}/"), 0).await.unwrap_err();
     assert_eq!((error.kind(), connection_count.load(SeqCst)), (HttpErrorKind::InvalidRequest, 0));
+}
+
+#[tokio::test]
+async fn large_response_does_not_grow_the_read_buffer_that_an_idle_connection_keeps() {
+    const BODY_SIZE: usize = 16 << 20;
+    let (address, _) = start_server(async |mut stream| {
+        read_head(&mut stream).await.unwrap();
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {BODY_SIZE}\r\n\r\n");
+        stream.write_all(&[head.into_bytes(), vec![0; BODY_SIZE]].concat()).await.unwrap();
+    });
+    let request = http::Request::get(format!("http://{address}/key")).body(HttpRequestBody::empty()).unwrap();
+    let frames = create_direct_client().execute(request).await.unwrap().into_body().bytes_stream();
+    let frame_sizes: Vec<usize> = frames.map(|frame| frame.unwrap().len()).collect().await;
+    let max_size = frame_sizes.iter().max().unwrap();
+    assert!(frame_sizes.iter().sum::<usize>() == BODY_SIZE && *max_size <= 128 << 10, "max_size={max_size}");
 }
