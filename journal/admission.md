@@ -71,6 +71,18 @@ With 21 delays it was 3 of 12, and with the checkpoints' doubling backoff too, 0
 So the delay stays, for the writes of GC and the checkpoints that can wait. Without GC's promotion after 10 s of backlog, a store that refuses half of all requests
 gained 500 commit objects a minute.
 
+## Guests' reads rank above operations
+
+They first shared a rank. At full size, the first read of a recovered disk then waited 3.8 s at p90 beside sandboxes. With four such reads for each disk in the simulation:
+
+| The reads' rank | A lost zone beside sandboxes, s | The slowest step of a takeover beside 12,500 readers, s |
+|---|---|---|
+| That of operations | 17.9 | 0.49 |
+| Between operations and recovery, minimum 8 | 11.7 | 1.05 |
+| **The same, minimum 4** | **11.8** | 0.43 |
+
+Waiting reads do not preempt their host's operations, or guests that read for minutes would hold its wakes at two requests a second.
+
 ## The end of a window
 
 The windows first vanished 2 s after the last 503, as before. With real hosts under an overload of sandboxes, that released backlogs of thousands at once: in such intervals 72% of the operations' GETs and
@@ -80,6 +92,11 @@ The windows first vanished 2 s after the last 503, as before. With real hosts un
 
 Hedged copies doubled the requests of an unthrottled recovery, and were most of the first 2 s of every burst at full size, before the first 503 had arrived. A burst ends with its last request, and the
 hedging budget reaches only the first hundred disks. So no request gets copies while 384 of its class and direction, or 160 of recovery, are in flight. A takeover's claim and the reads that commits wait for keep theirs.
+
+`bench takeover --disks 800 --rate 1`, two alternating runs at a load of 170, which makes the times unreliable: 5,989 and 6,430 PUTs became 3,168 and 3,072, and 9,590 and 8,840 GETs became 5,577 and 5,440. The last
+disk took 4.2 and 5.6 s before, and 4.1 and 4.2 after.
+
+A mass wake with fewer requests in flight is still hedged until the first 503s. Counting only distinct requests would catch it, but would also take the copies from 100 concurrent forks on an idle store.
 
 ## Cost
 

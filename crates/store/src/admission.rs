@@ -118,7 +118,8 @@ impl State {
     fn is_preempted(&self, directories: Directories, rank: Rank) -> bool {
         let has_higher_waiters = |directories| {
             Class::ALL.into_iter().any(|class| {
-                !self.get_queue(directories, class).waiters.is_empty() && self.get_rank(directories, class) > Some(rank)
+                !self.get_queue(directories, class).waiters.is_empty()
+                    && self.get_rank(directories, class).is_some_and(|other| other.is_preempting(rank))
             })
         };
         self.waiter_count > 0 && [Directories::Ordinary, directories].into_iter().any(has_higher_waiters)

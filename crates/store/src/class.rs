@@ -79,7 +79,8 @@ impl Class {
             Self::Heartbeat | Self::Commit => return None,
             Self::Stream => Rank::Writeback,
             Self::Recovery => Rank::Recovery,
-            Self::Control | Self::DemandRead | Self::Checkpoint => Rank::Foreground,
+            Self::DemandRead => Rank::Reads,
+            Self::Control | Self::Checkpoint => Rank::Foreground,
             Self::Prefetch | Self::Gc | Self::Scan => Rank::Background,
         })
     }

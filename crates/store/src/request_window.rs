@@ -14,6 +14,8 @@ const FAIRNESS_SIZE: f64 = 8.0;
 pub(crate) enum Rank {
     Background,
     Foreground,
+    /// Guests' reads, which include the first of each recovered disk.
+    Reads,
     Recovery,
     /// The uploads that running guests wait for. Their rate is that of the guests' writes, so they come before recovery.
     Writeback,
@@ -29,12 +31,19 @@ struct Parameters {
 }
 
 impl Rank {
+    /// Guests can have reads waiting for any time, which must not stop the wakes of their host.
+    pub fn is_preempting(self, other: Self) -> bool {
+        self > other && (self, other) != (Self::Reads, Self::Foreground)
+    }
+
     fn get_parameters(self) -> Parameters {
         let (overload_fraction, increase, min_size) = match self {
             // Stable at 2 to 5% of 503s.
             Self::Background => (0.10, 0.02, 2.0),
             // 6 to 12%.
             Self::Foreground => (0.15, 0.06, 4.0),
+            // 10 to 20%.
+            Self::Reads => (0.20, 0.11, 4.0),
             // 15 to 26%.
             Self::Recovery => (0.25, 0.18, 8.0),
             // 29 to 40%.

@@ -21,8 +21,12 @@ const PARTITION_COUNT: usize = 4;
 /// Requests per second and partition, by direction.
 const PARTITION_RATES: [f64; 2] = [5500.0, 3500.0];
 
+fn hash_text(text: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(text)
+}
+
 fn get_partition(key: &str) -> usize {
-    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key.rsplit_once('/').unwrap().0);
+    let hash = hash_text(key.rsplit_once('/').unwrap().0);
     usize::from(hash.to_le_bytes()[0]) % PARTITION_COUNT
 }
 
@@ -77,11 +81,15 @@ fn connect_hosts(host_count: usize) -> Vec<Arc<Store>> {
     (0..host_count).map(connect_host).collect()
 }
 
-/// Sends one request after the other to `directory`: a GET for each `r` in `steps`, and a PUT for each `w`.
+/// Sends one request after the other to `directory`: a GET for each `r` in `steps`, a guest's GET for each `d`, and a PUT for
+/// each `w`.
 async fn run_steps(store: Arc<Store>, requester: Requester, directory: String, steps: &str) {
     let key = format!("{directory}/key");
     for step in steps.chars() {
         match step {
+            'd' => {
+                drop(store.get(Requester { class: Class::DemandRead, owner: hash_text(&key).into() }, &key, None).await)
+            }
             'w' => store.put_immutable(requester, &key, Bytes::new()).await,
             _ => drop(store.get(requester, &key, None).await),
         }
@@ -165,6 +173,19 @@ async fn lost_zone_gets_the_writes_that_urgent_checkpoints_leave_although_sandbo
     let seconds = measure_burst(&stores, Class::Recovery, 405, RECOVERY_STEPS).await;
     let (_, checkpoint_p99) = checkpoints.take_summary();
     assert!(seconds <= 14.5 && checkpoint_p99 <= 600, "seconds={seconds} checkpoint_p99={checkpoint_p99}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_reads_of_recovered_disks_go_ahead_of_sandboxes() {
+    let stores = connect_hosts(SURVIVOR_COUNT);
+    stores.iter().for_each(|store| store.set_checkpoints_urgent(true));
+    start_open_loop(&stores, Class::Checkpoint, 60, "w");
+    start_open_loop(&stores, Class::Control, 12, "rrrrrwwwrrddwwrwwrwwrwww");
+    start_open_loop(&stores, Class::Gc, 12, "rrwrrwrrwrrw");
+    sleep(Duration::from_secs(8)).await;
+    // These GETs need 9.2 s of the read limit.
+    let seconds = measure_burst(&stores, Class::Recovery, 405, "rrwddddw").await;
+    assert!(seconds <= 14.0, "seconds={seconds}");
 }
 
 #[tokio::test(start_paused = true)]
