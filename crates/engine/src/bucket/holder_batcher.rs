@@ -21,6 +21,12 @@ const MAX_BATCH_SIZE: usize = 128;
 const MIN_COLLECTION_DELAY: Duration = Duration::from_millis(5);
 /// The same while it throttles, which is reached at a throttle factor of 1.2.
 const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(200);
+/// A swap counts as queued once it takes this long, and this many times the store's usual latency.
+const MIN_QUEUED_SWAP_DURATION: Duration = Duration::from_millis(250);
+const QUEUED_SWAP_FACTOR: u32 = 2;
+/// The weight of one swap in `queue_delay` is one in this many.
+const MEAN_SWAP_COUNT: u32 = 8;
+const QUEUE_DELAY_RETENTION: Duration = Duration::from_secs(2);
 /// A batch relies on a listing of the logs that is at most this old.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
 
@@ -50,6 +56,8 @@ pub(super) struct HolderBatcher {
     max_unbatched_count: usize,
     /// Each unfinished write holds a clone.
     write_token: Arc<()>,
+    /// The mean time that recent swaps were queued, and when the last one ended.
+    queue_delay: Mutex<Option<(Duration, Instant)>>,
     open_batches: Mutex<Vec<OpenBatch>>,
     written_batches: Mutex<Vec<WrittenBatch>>,
 }
@@ -62,7 +70,7 @@ impl HolderBatcher {
         environment: Arc<dyn Environment>,
         max_unbatched_count: usize,
     ) -> Arc<Self> {
-        let (write_token, open_batches, written_batches) = Default::default();
+        let (write_token, queue_delay, open_batches, written_batches) = Default::default();
         Arc::new(Self {
             store,
             hedges,
@@ -70,6 +78,7 @@ impl HolderBatcher {
             environment,
             max_unbatched_count,
             write_token,
+            queue_delay,
             open_batches,
             written_batches,
         })
@@ -112,14 +121,30 @@ impl HolderBatcher {
         (entry, write)
     }
 
+    fn get_queue_delay(&self) -> Duration {
+        let recent = self.queue_delay.lock().filter(|(_, ended_at)| ended_at.elapsed() < QUEUE_DELAY_RETENTION);
+        recent.map_or(Duration::ZERO, |(delay, _)| delay)
+    }
+
+    /// A request window keeps refusals rare, so the `duration` of swaps shows the store's limit when the throttle factor does not.
+    pub fn record_swap(&self, duration: Duration) {
+        let usual =
+            Duration::saturating_from_secs_f64(self.store.get_idle_latency()).saturating_mul(QUEUED_SWAP_FACTOR);
+        let sample = duration.saturating_sub(usual.max(MIN_QUEUED_SWAP_DURATION)).min(2 * MAX_COLLECTION_DELAY);
+        let mean = (self.get_queue_delay() * (MEAN_SWAP_COUNT - 1) + sample) / MEAN_SWAP_COUNT;
+        *self.queue_delay.lock() = Some((mean, Instant::now()));
+    }
+
     /// Returns how long a new write waits for further entries.
     fn choose_delay(&self) -> Duration {
         let write_count = Arc::strong_count(&self.write_token) - 1;
         if !self.descriptors.are_holder_batches_read() {
             return Duration::ZERO;
         }
-        let excess = if write_count > 0 { self.store.get_throttle_factor(Direction::Write) - 1.0 } else { 0.0 };
-        let delay = Duration::saturating_from_secs_f64(excess).min(MAX_COLLECTION_DELAY);
+        let excess = Duration::saturating_from_secs_f64(self.store.get_throttle_factor(Direction::Write) - 1.0);
+        // One slow swap alone stays below the subtracted part.
+        let queue_delay = self.get_queue_delay().saturating_sub(2 * MAX_COLLECTION_DELAY / MEAN_SWAP_COUNT);
+        let delay = if write_count > 0 { excess.max(queue_delay) } else { queue_delay }.min(MAX_COLLECTION_DELAY);
         if write_count >= self.max_unbatched_count { delay.max(MIN_COLLECTION_DELAY) } else { delay }
     }
 

@@ -214,7 +214,8 @@ impl IndexWriter {
         let guard = self.prepare_holder_entry(class, holder, &key.name, true);
         guard.wait_until_written().await;
         self.update_entry(holder, key, |cached| cached.undecided_swap_count += 1);
-        let output = swap.await;
+        let (started_at, output) = (Instant::now(), swap.await);
+        self.batcher.record_swap(started_at.elapsed());
         self.update_entry(holder, key, |cached| cached.undecided_swap_count -= 1);
         output
     }

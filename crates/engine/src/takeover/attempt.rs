@@ -340,11 +340,13 @@ async fn read_early_heads(
 ) -> ! {
     loop {
         let key = new_disks.recv().await.expect("the index holds a sender");
-        let (heads, observed) = (recoverer.heads.clone(), takeover.disks.wakes.get_observed_head(&key));
+        let (heads, wakes) = (recoverer.heads.clone(), takeover.disks.wakes.clone());
+        // While the store throttles, the read is queued behind that of the wake.
         let read_head = |key| async move {
-            match observed {
-                Some(stored) => Ok(stored),
-                None => heads.read_existing_head(Class::Recovery.into(), &key).await,
+            tokio::select! {
+                biased;
+                stored = wakes.wait_for_reported_head(&key) => Ok(stored),
+                result = heads.read_existing_head(Class::Recovery.into(), &key) => result,
             }
         };
         reads.entry(key).or_insert_with_key(|key| recoverer.environment.run_detached(read_head(key.clone())).boxed());

@@ -27,10 +27,13 @@ use crate::error::{EngineError, Result};
 /// Checksum contexts of the messages. A release that changes a message must change its context.
 const REQUEST_CONTEXT: &str = "disk updates request 2";
 const RESPONSE_CONTEXT: &str = "disk updates response 2";
-/// The same messages, followed by the [`WakeState`] of each disk and by the proposals. Release 0.5.0 refuses them.
+/// The same messages, followed by the [`WakeState`] of each disk and the heads that wakes have read, and by the proposals.
+/// Release 0.5.0 refuses them.
 const WAKE_REQUEST_CONTEXT: &str = "disk updates request 3";
 const WAKE_RESPONSE_CONTEXT: &str = "disk updates response 3";
 const MAX_UPDATES_PER_RESPONSE: usize = 512;
+/// The heads in one request. The API takes a body of at most 64 KiB.
+const MAX_REPORTED_BYTES: usize = 32 << 10;
 /// A request waits this long for an update, and is then answered without one.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower relies on the claim for this long after each answer, and at first.
@@ -85,7 +88,16 @@ struct DiskUpdate {
 
 /// An ETag and a body.
 type EncodedHead = (String, Vec<u8>);
-type Proposals = Vec<(DiskKey, EncodedHead)>;
+type EncodedHeads = Vec<(DiskKey, EncodedHead)>;
+
+/// What a follower knows about the claimant.
+#[derive(Default)]
+struct Claimant {
+    /// It has answered only a request without the states of the wakes.
+    is_older: bool,
+    /// The disks whose heads were sent to it.
+    reported_disks: BTreeSet<DiskKey>,
+}
 
 fn encode_head(stored: &StoredHead) -> EncodedHead {
     let Object { etag, bytes } = stored.encode();
@@ -185,8 +197,8 @@ impl DiskUpdates {
         let Some(peer) = peer else { return std::future::pending().await };
         let (mut awaited_disks, mut revisions) = (self.awaited_disks.subscribe(), BTreeMap::new());
         trusted_until.send_replace(Instant::now() + TRUST_DURATION);
-        let (mut wake_finishes, mut report_delay, mut is_older_peer) =
-            (self.wakes.last_finish.subscribe(), REPORT_DELAY, false);
+        let (mut wake_finishes, mut report_delay, mut claimant) =
+            (self.wakes.last_finish.subscribe(), REPORT_DELAY, Claimant::default());
         loop {
             awaited_disks.mark_unchanged();
             wake_finishes.mark_unchanged();
@@ -195,7 +207,7 @@ impl DiskUpdates {
             let request = UpdateRequest { log_id, disks };
             let response = tokio::select! {
                 biased;
-                response = self.request_updates(recoverer, &peer, &request, &mut is_older_peer) => response,
+                response = self.request_updates(recoverer, &peer, &request, &mut claimant) => response,
                 () = awaited_disks.changed().then(|_| sleep(REQUEST_DELAY)) => continue,
                 () = wake_finishes.changed().then(|_| sleep(report_delay)) => {
                     // Otherwise no request to a peer with a longer round trip would be answered.
@@ -216,18 +228,19 @@ impl DiskUpdates {
         }
     }
 
-    /// Sets `is_older_peer` once `peer` has answered only a request without the states of the wakes.
     async fn request_updates(
         &self,
         recoverer: &Recoverer,
         peer: &Peer,
         request: &UpdateRequest,
-        is_older_peer: &mut bool,
-    ) -> Option<(UpdateResponse, Proposals)> {
+        claimant: &mut Claimant,
+    ) -> Option<(UpdateResponse, EncodedHeads)> {
         let states = Vec::from_iter(request.disks.iter().map(|(key, _)| self.wakes.get_state(key)));
-        let has_wakes = !*is_older_peer && states.iter().any(|state| *state != WakeState::Absent);
+        let has_wakes = !claimant.is_older && states.iter().any(|state| *state != WakeState::Absent);
         if has_wakes {
-            let (message, sent_at) = (encode_peer_message(WAKE_REQUEST_CONTEXT, &(request, states)), Instant::now());
+            let heads = self.select_unreported_heads(request, &mut claimant.reported_disks);
+            let (message, sent_at) =
+                (encode_peer_message(WAKE_REQUEST_CONTEXT, &(request, states, heads)), Instant::now());
             match recoverer.peers.request_disk_updates(peer, message).await {
                 Some(bytes) => return decode_peer_message(WAKE_RESPONSE_CONTEXT, &bytes).ok(),
                 // A refusal is prompt.
@@ -236,8 +249,25 @@ impl DiskUpdates {
             }
         }
         let bytes = recoverer.peers.request_disk_updates(peer, encode_peer_message(REQUEST_CONTEXT, request)).await?;
-        *is_older_peer |= has_wakes;
-        Some((decode_peer_message(RESPONSE_CONTEXT, &bytes).ok()?, Proposals::new()))
+        claimant.is_older |= has_wakes;
+        Some((decode_peer_message(RESPONSE_CONTEXT, &bytes).ok()?, Vec::new()))
+    }
+
+    /// Returns the next heads that this host's wakes have read, and that the recoverer may still have to read.
+    fn select_unreported_heads(&self, request: &UpdateRequest, reported_disks: &mut BTreeSet<DiskKey>) -> EncodedHeads {
+        let (mut heads, mut byte_count) = (Vec::new(), 0);
+        // A disk has a revision once the recoverer has its head.
+        for (key, _) in request.disks.iter().filter(|(_, revision)| *revision == 0) {
+            if byte_count < MAX_REPORTED_BYTES / 2
+                && reported_disks.insert(key.clone())
+                && let Some(encoded) = self.wakes.get_observed_head(key).as_ref().map(encode_head)
+                && encoded.1.len() < MAX_REPORTED_BYTES / 2
+            {
+                byte_count += encoded.1.len();
+                heads.push((key.clone(), encoded));
+            }
+        }
+        heads
     }
 
     fn apply_update(&self, DiskUpdate { key, manifest, released_head, .. }: DiskUpdate) {
@@ -252,20 +282,28 @@ impl DiskUpdates {
 impl Recoverer {
     /// Answers the `request` of [`Peers::request_disk_updates`](crate::Peers::request_disk_updates).
     pub async fn get_disk_updates(&self, request: &[u8]) -> Result<Bytes> {
-        let (UpdateRequest { log_id, disks }, states): (_, Vec<WakeState>) =
+        let (UpdateRequest { log_id, disks }, states, heads): (_, Vec<WakeState>, EncodedHeads) =
             decode_peer_message(WAKE_REQUEST_CONTEXT, request)
-                .or_else(|_| decode_peer_message(REQUEST_CONTEXT, request).map(|request| (request, Vec::new())))
+                .or_else(|_| {
+                    decode_peer_message(REQUEST_CONTEXT, request).map(|request| (request, Vec::new(), Vec::new()))
+                })
                 .map_err(|error| EngineError::InvalidArgument(format!("invalid request for disk updates: {error}")))?;
         let takeover = self.recoveries.running.lock().get(&(log_id, Goal::Recover)).cloned();
         let takeover =
             takeover.ok_or_else(|| EngineError::Conflict(format!("this host runs no takeover of log {log_id}")))?;
         let wakes = &takeover.disks.wakes;
         disks.iter().zip(&states).for_each(|((key, _), state)| wakes.set_state(key, *state));
+        // The sender may have more heads to report.
+        let update_timeout = if heads.is_empty() { UPDATE_TIMEOUT } else { Duration::ZERO };
+        heads
+            .into_iter()
+            .filter_map(|(key, encoded)| decode_head(&key, encoded))
+            .for_each(|stored| wakes.report_head(stored));
         let mut roles = takeover.role.subscribe();
         tokio::select! {
             biased;
             _ = roles.wait_for(|role| *role != Role::Claimant) => {}
-            _ = timeout(UPDATE_TIMEOUT, takeover.disks.wait_for_update(&disks)) => {}
+            _ = timeout(update_timeout, takeover.disks.wait_for_update(&disks)) => {}
         }
         let is_renewed =
             takeover.claim_renewed_at.lock().elapsed() < self.config.heartbeat_interval * RENEWAL_INTERVAL_COUNT;
@@ -277,7 +315,8 @@ impl Recoverer {
         }
         let unreleased = response.updates.iter().filter(|update| update.released_head.is_none());
         let proposals = unreleased.filter_map(|update| wakes.get_proposal(&update.key));
-        let proposals: Proposals = proposals.map(|proposal| (proposal.key.clone(), encode_head(&proposal))).collect();
+        let proposals: EncodedHeads =
+            proposals.map(|proposal| (proposal.key.clone(), encode_head(&proposal))).collect();
         Ok(encode_peer_message(WAKE_RESPONSE_CONTEXT, &(response, proposals)))
     }
 }

@@ -40,6 +40,8 @@ struct JointSwap {
     proposal: watch::Sender<Option<StoredHead>>,
     /// The latest version that a wake on this host has got from the store.
     observed: Mutex<Option<StoredHead>>,
+    /// The same on any host. Only a swap confirms it.
+    reported: watch::Sender<Option<StoredHead>>,
 }
 
 /// The wakes that wait for one takeover, on this host or on its followers.
@@ -68,6 +70,7 @@ impl WakeGuard {
     /// Saves the recoverer a read. The store has had `stored`, so it is no proposal.
     pub fn record_head(&self, stored: &StoredHead) {
         *self.swaps.get_swap(&self.key).observed.lock() = Some(stored.clone());
+        self.swaps.report_head(stored.clone());
     }
 }
 
@@ -118,6 +121,16 @@ impl JointSwaps {
 
     pub fn get_observed_head(&self, key: &DiskKey) -> Option<StoredHead> {
         self.find_swap(key)?.observed.lock().clone()
+    }
+
+    pub fn report_head(&self, stored: StoredHead) {
+        self.get_swap(&stored.key).reported.send_replace(Some(stored));
+    }
+
+    /// Returns once a wake on any host has read the head at `key`.
+    pub async fn wait_for_reported_head(&self, key: &DiskKey) -> StoredHead {
+        let mut heads = self.get_swap(key).reported.subscribe();
+        heads.wait_for(Option::is_some).await.expect("self holds the sender").clone().expect("it is some")
     }
 
     pub fn get_proposal(&self, key: &DiskKey) -> Option<StoredHead> {

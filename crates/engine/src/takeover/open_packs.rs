@@ -45,14 +45,15 @@ impl OpenPackGuard {
         Some(Self { usage: usage.clone(), byte_count, _reservation: recoverer.memory.charge(byte_count) })
     }
 
-    /// Encoding outruns a store that throttles, on which a further PUT costs more than the wait.
+    /// Encoding outruns a store that throttles, on which a further PUT costs more than the wait. A recovery reaches the limit of
+    /// reads before it has sent a pack.
     async fn acquire_while_throttled(recoverer: &Recoverer, byte_count: u64) -> Option<Self> {
-        let started_at = Instant::now();
+        let (store, started_at) = (recoverer.slots.get_store(), Instant::now());
         loop {
             let guard = Self::try_acquire(recoverer, byte_count);
             let released_at = recoverer.recoveries.open_pack_usage.lock().released_at;
             if guard.is_some()
-                || recoverer.slots.get_store().get_throttle_factor(Direction::Write) <= 1.0
+                || store.get_throttle_factor(Direction::Read).max(store.get_throttle_factor(Direction::Write)) <= 1.0
                 || released_at.map_or(started_at, |time| time.max(started_at)).elapsed() >= ROOM_TIMEOUT
             {
                 return guard;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 use wakedisk_format::{AttachmentId, BlockMask, Head, LogDescriptor, LogId, ManifestRef};
-use wakedisk_store::{Class, Requester};
+use wakedisk_store::{Class, Direction, Requester};
 
 use super::{Goal, Recoverer, TakeoverRequest, WakeGuard};
 use crate::bucket::{StoredDescriptor, StoredHead};
@@ -57,8 +57,10 @@ impl Recoverer {
     ) -> Result<Release> {
         let log_id = stored.head.holder.as_ref().expect("the disk has a holder").log_id;
         tracing::trace!(log = %log_id, disk = %stored.key.name, "joined the takeover");
-        // Most disks of a log with a checkpoint table have a later manifest than their head.
-        if observed.as_ref().is_none_or(|observed| observed.descriptor.checkpoint_table.is_none()) {
+        // Most disks of a log with a checkpoint table have a later manifest than their head. A later preload takes fewer GETs.
+        if observed.as_ref().is_none_or(|observed| observed.descriptor.checkpoint_table.is_none())
+            && self.slots.get_store().get_throttle_factor(Direction::Read) <= 1.0
+        {
             self.start_preload(Class::Prefetch, &stored.head, stored.head.manifest.clone());
         }
         // These reads are due within a few round trips, but on a host without log servers they would delay commits.

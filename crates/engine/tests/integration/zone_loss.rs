@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Engine, EngineConfig, WakeMode};
 use wakedisk_format::keys;
-use wakedisk_test_support::{Fault, Method};
+use wakedisk_test_support::{Fault, LogServers, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, generate_block, parse_name, sleep_seconds};
 use crate::loaded_fleet::{Conditions, LoadedFleet};
@@ -245,4 +245,44 @@ async fn large_flush_does_not_queue_behind_the_jobs_of_a_takeover() {
     }
     let max_duration = durations.into_iter().max().unwrap();
     assert!(max_duration < JOB_DURATION * 50, "max_duration={max_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_zone_with_logs_of_several_batches_takes_few_requests_for_each_disk() {
+    const LOST_COUNT: usize = 2;
+    const DISKS_PER_HOST: usize = 800;
+    let (mut fleet, servers) = (LoadedFleet::new(), LogServers::new(3));
+    let urls = servers.list_urls();
+    fleet.cluster = Cluster { log_servers: Some(servers), ..Cluster::with_cache(64 << 20) };
+    let configure = |config: &mut EngineConfig| (config.log_servers, config.memory_limit) = (urls.clone(), 32 << 20);
+    let hosts = join_all((0..2 * LOST_COUNT as u64).map(|index| fleet.start_host(index, configure))).await;
+    let hosts = Vec::from_iter(hosts.into_iter().map(|(host, _)| host));
+    let start_lost_host = |_| fleet.cluster.start_configured_host(|config| config.log_servers = urls.clone());
+    let lost_hosts = join_all((0..LOST_COUNT).map(start_lost_host)).await;
+    // Each has a run, and records of about 2 KiB. Those of one host make several batches.
+    let write_disk = async |index: usize| {
+        let (host, name) = (&lost_hosts[index / DISKS_PER_HOST], format!("disk-{index}"));
+        let mut image = host.create_filled_disk(&name, 2).await;
+        let (disk, record_count) = (host.wake_disk(&name).await, 4 + 150 / (1 + index % DISKS_PER_HOST) as u64);
+        for block in 0..record_count {
+            image.write_blocks(&disk, [16 + block]).await;
+            disk.flush().await.unwrap();
+            sleep(Duration::from_millis(2000 / record_count)).await;
+        }
+        (name, image)
+    };
+    let disks = join_all((0..LOST_COUNT * DISKS_PER_HOST).map(write_disk)).await;
+    lost_hosts.iter().for_each(|host| host.process.crash());
+    let [write_rate, read_rate] =
+        [WRITE_RATE_PER_HOST, READ_RATE_PER_HOST].map(|rate| Some(rate * 3.0 * LOST_COUNT as f64));
+    fleet.set_conditions(Conditions { write_rate, read_rate, ..Conditions::default() });
+    let (requests, started_at) = (Vec::from_iter(hosts.iter().map(Host::record_requests)), tokio::time::Instant::now());
+    wake_on_all_hosts(&hosts, &disks).await;
+    let [put_count, get_count] = [Method::Put, Method::Get].map(|method| {
+        let counts =
+            requests.iter().map(|requests| requests.lock().iter().filter(|request| request.0 == method).count());
+        counts.sum::<usize>() as f64 / disks.len() as f64
+    });
+    println!("put_count={put_count:.2} get_count={get_count:.2} elapsed={:?}", started_at.elapsed());
+    assert!(put_count <= 2.5 && get_count <= 6.5, "put_count={put_count} get_count={get_count}");
 }

@@ -1,9 +1,11 @@
 //! The batches that stand for the entries of concurrent wakes.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use wakedisk_engine::{DiskFilter, DiskInfo};
 use wakedisk_format::{Marker, encode_object, keys};
-use wakedisk_test_support::Method;
+use wakedisk_test_support::{Fault, Method};
 
 use super::holder_index::list_disks_of;
 use crate::fixture::{Cluster, DISK_SIZE, Host, parse_name, sleep_seconds};
@@ -141,4 +143,24 @@ async fn damaged_batch_hides_no_disk() {
     for host_name in [Some("host-0"), None] {
         assert_eq!(list_pages(&peer, host_name, "").await, names);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wakes_whose_swaps_are_queued_share_batches_although_no_request_is_refused() {
+    const WAKE_COUNT: u32 = 300;
+    let cluster = Cluster::default();
+    let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
+    let names = Vec::from_iter((0..WAKE_COUNT).map(|index| format!("disk-{index}")));
+    join_all(names.iter().map(async |name| peer.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap())).await;
+    host.connection.set_interceptor(|request| {
+        (request.method == Method::Put && request.key.starts_with("heads/"))
+            .then_some(Fault::DelayResponse(Duration::from_secs(1)))
+    });
+    let wake_disk = async |(index, name): (u32, &String)| {
+        tokio::time::sleep(Duration::from_millis(20) * index).await;
+        host.wake_disk(name).await;
+    };
+    join_all((0..).zip(&names).map(wake_disk)).await;
+    let object_count: usize = count_entries_and_batches(&cluster).iter().sum();
+    assert!(object_count < names.len() / 2, "object_count={object_count}");
 }
