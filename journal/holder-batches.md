@@ -38,6 +38,9 @@ Real engines in simulated time: four hosts with 800 wakes each, 256 at a time, a
 
 One PUT for each wake would take 7.1 s at the limit.
 
+At full size the wakes still took 1.55 PUTs each, and the last 14.2 s. The first 2 s had 2.6, probably hedged copies. Later intervals had 1.3 to 1.6, with only 2 to 9% of the PUTs refused: the
+request windows keep refusals rare, and I had tied the delay to the throttle factor. It now also follows the time that recent swaps were queued. That has a test, but was not measured at full size here.
+
 ## What remains
 
 The first host of 0.5.0 that starts in a cluster of newer hosts does not see the batches that exist at that moment: for up to 10 s and their expansion, or until GC's

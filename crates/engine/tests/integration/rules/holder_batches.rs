@@ -1,10 +1,13 @@
 //! The batches that stand for the entries of concurrent wakes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::Instant;
 use wakedisk_engine::{DiskFilter, DiskInfo};
 use wakedisk_format::{Marker, encode_object, keys};
+use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, Method};
 
 use super::holder_index::list_disks_of;
@@ -146,15 +149,19 @@ async fn damaged_batch_hides_no_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn wakes_whose_swaps_are_queued_share_batches_although_no_request_is_refused() {
-    const WAKE_COUNT: u32 = 300;
+async fn wakes_whose_swaps_are_queued_share_batches_without_throttling() {
+    const WAKE_COUNT: u32 = 600;
     let cluster = Cluster::default();
     let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
     let names = Vec::from_iter((0..WAKE_COUNT).map(|index| format!("disk-{index}")));
     join_all(names.iter().map(async |name| peer.engine.create_disk(&parse_name(name), DISK_SIZE).await.unwrap())).await;
-    host.connection.set_interceptor(|request| {
-        (request.method == Method::Put && request.key.starts_with("heads/"))
-            .then_some(Fault::DelayResponse(Duration::from_secs(1)))
+    // Each swap takes a second, but no request does, and none is throttled.
+    let mut first_attempts = BTreeMap::new();
+    host.connection.set_interceptor(move |request| {
+        let is_swap = request.method == Method::Put && request.key.starts_with("heads/");
+        let first_attempt = first_attempts.entry((request.key.to_string(), is_swap)).or_insert_with(Instant::now);
+        (is_swap && first_attempt.elapsed() < Duration::from_secs(1))
+            .then(|| Fault::Refuse(StoreError::Unavailable("busy".to_owned())))
     });
     let wake_disk = async |(index, name): (u32, &String)| {
         tokio::time::sleep(Duration::from_millis(20) * index).await;
