@@ -77,3 +77,14 @@ A run's pages precede its directory in the pack, so a guest's first read fetches
 At full size, before the last two savings of GETs, the recovery took 13.3 s. Beside 1,000 sandboxes a second, half of the hosts took 18 s and the last 33.6. There, 39 of 42 logs were `Recovered` within 24 s.
 Of the three others, one had a recoverer that lost 1.8 of its 6 cores to steal. Two recoverers had stored their last packs after 18 and 22 s, and then waited 12 s while sending almost nothing, presumably for the swaps of their
 followers' wakes. That was not isolated. A recoverer receives about 500 MB, and takes about 6 CPU seconds for it. Peers take none of the first `--log-size-target`.
+
+## On an idle machine
+
+Release builds of 0.5.0 and 252f1015, which also has other changes, three runs each. Milliseconds until the first flush, at p50 and for the last disk.
+
+| `bench takeover` | 0.5.0 | 252f1015 |
+|---|---|---|
+| 800 disks at 25 flushes/s, Zipf 1, log servers, three busy hosts | 2,496 / 2,730 | 1,761 / 2,250 |
+| 800 disks at 5 flushes/s, the bucket alone | 2,514 / 2,823 | 2,546 / 2,743 |
+| 100 disks, the bucket alone | 2,374 / 2,544 | 2,244 / 2,363 |
+| 100 disks, log servers | 1,045 / 1,268 | 905 / 1,140 |
