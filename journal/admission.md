@@ -96,6 +96,9 @@ hedging budget reaches only the first hundred disks. So no request gets copies w
 `bench takeover --disks 800 --rate 1`, two alternating runs at a load of 170, which makes the times unreliable: 5,989 and 6,430 PUTs became 3,168 and 3,072, and 9,590 and 8,840 GETs became 5,577 and 5,440. The last
 disk took 4.2 and 5.6 s before, and 4.1 and 4.2 after.
 
+Smaller loads did not get slower. In two alternating runs, with others' changes between the builds, the median of 100 concurrent forks went from 401 and 414 ms to 407 and 391, and that of
+`bench start` from 419 and 431 to 396 and 378.
+
 A mass wake with fewer requests in flight is still hedged until the first 503s. Counting only distinct requests would catch it, but would also take the copies from 100 concurrent forks on an idle store.
 
 ## Cost

@@ -7,8 +7,8 @@
 85% of its requests. Recovery's window fell to its minimum, its refused GETs backed off for up to 2 s, and each step of a takeover waits for its last request.
 
 **Fix.** [Every class has a window](../admission.md), and those of reads and prefetch shrink at a fraction of 503s that recovery tolerates. Recovery's first retries are prompt.
-The script's last disk then flushed after 21.7 s on a loaded machine, and after 14.4 once recovery sent fewer requests; without the readers, 0.5.0 took 13.6. Its variant on the standard store took 12.7 and 18.5 s, but that machine
-was too busy for the readers to reach the store's limit, so those runs show nothing.
+The script's last disk then flushed after 21.7 s on a loaded machine, and after 14.4 once recovery sent fewer requests; without the readers, 0.5.0 took 13.6. Its variant on the standard store took 8.9, 12.7 and 18.5 s instead of 45, but on that
+busy machine the store refused almost nothing, so those runs do not test the fix.
 
 **Cost.** While a store refuses over 20% of the reads whatever this host does, its guests have only four in flight.
 
