@@ -66,16 +66,17 @@ pub(super) struct RepackShare {
 }
 
 impl RepackShare {
-    /// Passes `handle_result` a result for each disk of each batch. The recoverer holds the results of all shares at once, so a
+    /// Passes `handle_result` a result for each disk and epoch of each batch. The recoverer holds the results of all shares at once, so a
     /// disk whose change sets are too large gets an error, and is left to [`Repacker::stream_chain`].
     pub async fn repack_each(&self, repacker: Repacker<'_>, handle_result: impl Fn(Result<RepackedRecords>)) {
         let recoverer = repacker.recoverer;
         let remaining_bytes = &AtomicU64::new(recoverer.config.memory_limit / EXTRA_RESULT_DIVISOR);
         let (batches, handle_result) = (repacker.split_into_batches(&self.records), &handle_result);
         let results = batches.into_iter().map(|batch| async move {
-            let mut disks: BTreeMap<DiskId, Vec<_>> = BTreeMap::new();
+            let mut disks: BTreeMap<(DiskId, u64), Vec<_>> = BTreeMap::new();
             for encoded in repacker.read_batch(batch).await {
-                disks.entry(encoded.record.id.disk_id).or_default().push(encoded);
+                let RecordId { disk_id, epoch, .. } = encoded.record.id;
+                disks.entry((disk_id, epoch)).or_default().push(encoded);
             }
             let repack_disk = |records| repacker.collect_disk(records, remaining_bytes).map(handle_result);
             join_all(disks.into_values().map(repack_disk)).await;

@@ -98,6 +98,13 @@ pub(super) async fn replay_log(
         let epoch = DiskEpoch { disk_id: entry.disk_id, epoch: entry.epoch };
         logged_epochs.entry(epoch).or_insert_with(|| entry.disk_key.clone());
     }
+    // An undelete gives a disk id another key. Only reads after the seals show that at most one of them is held.
+    for (left, right) in logged_epochs.iter().zip(logged_epochs.iter().skip(1)) {
+        if left.0.disk_id == right.0.disk_id && left.1 != right.1 {
+            early_heads.remove(left.1);
+            early_heads.remove(right.1);
+        }
+    }
 
     let keys = &Arc::<RecordKeys>::default();
     // Rule `SealBeforeReadingHeads`. An earlier read will do if it leads to a swap, which then shows that it is current.

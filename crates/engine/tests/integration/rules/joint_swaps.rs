@@ -148,3 +148,42 @@ async fn returned_holder_reattaches_only_the_disks_that_no_forced_wake_waits_for
     assert_eq!([holder.get_metric("reattachments"), holder.get_metric("sealed_logs")], [1.0, 1.0]);
     assert_eq!(holder.get_metric("fenced_disks"), (DISK_COUNT - 1) as f64);
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_ignores_the_head_that_a_wake_has_read_before_an_undelete() {
+    let cluster = Cluster::default();
+    let (holder, waker) = (cluster.start_host().await, cluster.start_host().await);
+    // A takeover repacks the evicted disk apart from the others, and `other` keeps the log from being truncated.
+    let (names, mut images) = (["other", "disk-0", "disk-1", "disk-2"], Vec::new());
+    for name in names {
+        let (disk, mut image) = (holder.create_awake_disk(name).await, Image::default());
+        image.write_blocks(&disk, [0]).await;
+        disk.flush().await.unwrap();
+        images.push(image);
+    }
+    let descriptor_reads = waker.hold_requests(Method::Get, "logs/");
+    let start_wake = |name: &&str| {
+        let (engine, name) = (waker.engine.clone(), parse_name(name));
+        waker.process.run(async move { engine.wake_disk(&name, WakeMode::Force).await.map(drop) })
+    };
+    let wakes = Vec::from_iter(names[1..].iter().map(start_wake));
+    sleep_seconds(1).await;
+    let move_disk = async |(name, image): (&&str, &mut Image)| {
+        holder.sleep_disk(name).await;
+        holder.engine.soft_delete_disk(&parse_name(name)).await.unwrap();
+        holder.engine.undelete_disk(&parse_name(name), None, &parse_name(name)).await.unwrap();
+        let disk = holder.wake_disk(name).await;
+        image.write_blocks(&disk, [1]).await;
+        disk.flush().await.unwrap();
+    };
+    join_all(names.iter().zip(&mut images).skip(1).map(move_disk)).await;
+    sleep_seconds(2).await;
+    holder.process.crash();
+    descriptor_reads.open();
+    join_all(wakes).await;
+    sleep_seconds(10).await;
+    waker.process.crash();
+    for (name, image) in names.iter().zip(&images) {
+        cluster.assert_content(name, image).await;
+    }
+}
