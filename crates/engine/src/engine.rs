@@ -344,6 +344,7 @@ impl Engine {
                 gate.clone(),
                 keys,
                 heads.clone(),
+                descriptors.clone(),
                 collector.clone(),
             ),
             config,

@@ -318,9 +318,14 @@ impl DescriptorStore {
         parsed.map(|(log_id, _)| log_id).collect()
     }
 
+    /// Returns whether the latest listing had a log of release 0.5.0 or earlier.
+    pub fn has_log_of_previous_release(&self) -> bool {
+        self.last_listing.lock().is_some_and(|(_, are_all_current)| !are_all_current)
+    }
+
     /// Returns false if the latest listing had a log whose host does not read batches of holders' entries.
     pub fn are_holder_batches_read(&self) -> bool {
-        self.last_listing.lock().is_none_or(|(_, are_read)| are_read)
+        !self.has_log_of_previous_release()
     }
 
     /// Like [`Self::are_holder_batches_read`], for a listing that began at most `max_age` before this call.

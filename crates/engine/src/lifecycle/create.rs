@@ -12,7 +12,7 @@ use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MA
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
-use crate::bucket::{FormatGate, HeadStore, StoredHead, describe_lost_head};
+use crate::bucket::{DescriptorStore, FormatGate, HeadStore, StoredHead, describe_lost_head};
 use crate::config::EngineConfig;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
@@ -82,6 +82,7 @@ pub(crate) struct HeadCreator {
     gate: Arc<FormatGate>,
     keys: Arc<KeyProvider>,
     heads: Arc<HeadStore>,
+    descriptors: Arc<DescriptorStore>,
     collector: Arc<Collector>,
     /// Keeps this host's creations, forks and undeletes of one name from cancelling one another. Taken before a disk's name lock.
     pub(super) reservation_locks: NameLocks,
@@ -94,9 +95,10 @@ impl HeadCreator {
         gate: Arc<FormatGate>,
         keys: Arc<KeyProvider>,
         heads: Arc<HeadStore>,
+        descriptors: Arc<DescriptorStore>,
         collector: Arc<Collector>,
     ) -> Self {
-        Self { config, environment, gate, keys, heads, collector, reservation_locks: NameLocks::default() }
+        Self { config, environment, gate, keys, heads, descriptors, collector, reservation_locks: NameLocks::default() }
     }
 
     /// Returns the tenant of a new disk for which `name` was requested. `parent` is `Some` for a fork, and has the tenant
@@ -177,13 +179,17 @@ impl HeadCreator {
         self.repeat_attempt(|| attempt().boxed()).await
     }
 
-    /// Creates `head` as the first incarnation of `name`. Returns `None` if the name has been used, and
-    /// the disk id of `head` must then not be used again.
+    /// Creates `head` as the first incarnation of `name`. Returns `None` if the name has been used or must be checked
+    /// first, and the disk id of `head` must then not be used again.
     pub(super) async fn reserve_unused_name<'a>(
         &'a self,
         name: &'a DiskName,
         head: Head,
     ) -> Result<Option<Reservation<'a>>> {
+        // Release 0.5.0 takes a reservation at the key of a lost head for that head, and frees the lost disk's records.
+        if self.descriptors.has_log_of_previous_release() {
+            return Ok(None);
+        }
         let (requester, disk_id) = (Class::Control.into(), head.id);
         let key = DiskKey { name: name.clone(), incarnation: 0 };
         let write = pin!(self.heads.reserve_unchecked_key(requester, key, head));
