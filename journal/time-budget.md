@@ -154,3 +154,31 @@ survivors gave up 692 members in 50 s, took 382,000 checkpoints, and sent 1.1 mi
 priority had settled this row, was wrong: the simulation had no slow servers and no checkpoints to speak of.
 
 **Without throttling,** six hosts of the same size recovered two in 14.1 s, and the survivors' p99 went from 26 to 994 ms. So the store's limit is not the only cause.
+
+## The fourth table, at ef628879
+
+After the changes of [zone-loss.md](zone-loss.md). The same sizes on new machines, one run of each column. Log servers have 16 GiB instead of 8, as [their manual](../docs/log-servers.md) asks for ten hosts. These machines lost less
+to steal than those of the third table: 0.5 cores on the median host, and up to 3.0. The steady p99 of the two tables is therefore not comparable. Only the fixes of K841 and K842 followed.
+
+| | Wake of 100,000 disks | Steady flushes, 499,000/s | Recovery of 33,600 disks | The same beside 1,000 sandboxes a second | Sleep of 100,000 |
+|---|---|---|---|---|---|
+| Time | **10.9** | **6.5 ms** at p50 | **12.3** | **29.7** | **14.5** |
+| Limit | 7.1 | 2.7 ms | 8.1 | 8.1 | 14.3 |
+| 50% / 90% / last machine | 7.5 / 9.0 / 10.9 | Their p99: 18 / 69 / 2,338 ms | 9.8 / 10.5 / 12.3 | 17.8 / 20.4 / 29.7 | 9.8 / 12.5 / 14.5 |
+| One request, p50 / p99 | 1,794 / 5,293 | 6.5 / 90 | 7,592 / 10,259. Survivors' flushes: 8.2 / **265** | 11,836 / 22,649. Survivors' flushes: 8.8 / **387**, and 6.4 / 161 before | 2,135 / 9,471 |
+| Computing: the host; its guests | 10%; 2% | 22%; 10% | 35%; 12% | 37%; 10% | 13%; 1% |
+| Sending: the router and the tunnel | 7%, for 1 MB/s | 7%, for 43 MB/s | 10%, for 57 MB/s | 12%, for 53 MB/s | 8%, for 10 MB/s |
+| Stolen | 3% | 8% | 5% | 3% | 2% |
+| The drive is busy | 0% | 2%; a server's 75% | 4%; a server's 72% | 4% | 7% |
+| Waiting | 78%, for the write limit: 1.4 PUTs and 1.9 GETs for each disk | 53%; see below | 38%, first for the read limit and then for the write limit: 3.1 PUTs and 3.1 GETs for each disk, and 2.8 GETs for its first read | 38%, for the write limit. Sandboxes and their GC sent 120,000 PUTs in the first 20 s, recovery 89,000 and checkpoints 45,000 | 76%, for the write limit |
+| Why the last were last | One host, without steal. Not isolated | The last five had lost 1.6 to 3.0 cores to steal | Not isolated | All logs were recovered after 25.2 s. Of the last three recoverers, two had lost 0.9 and 2.0 cores. The rest was not isolated | The last had lost 0.9 cores |
+
+**All 100,000 disks and 67 million blocks were verified** on new hosts after the run without sandboxes, and nothing was lost. No write waited for memory in either run. The steady load takes 3,400 PUTs/s.
+
+**A mean steady flush** takes 8.7 ms in the host, now by its own histograms: 0.31 until its batch is sent, 7.1 until two servers have answered, and 1.3 for compression and wake-ups. Of the 7.1, a server takes an estimated 0.68 for the batch's turn and 1.3 to write and
+sync, and a probe of the link takes 5.0. The batch's turn is thus **1.0 ms**; beside sandboxes it was 1.4. The 6.0 ms of the second table were a remainder, and mostly something else: a build that still had the old pacing showed 0.7 ms among 12 hosts.
+
+**With each lost host's disks spread over all survivors,** each log was recovered once, where 42 logs had been claimed 2,558 times. Half of the hosts' disks committed within 14.7 s and 90% within 16.0. One log took 32.4 s: its recoverer had lost 3.4 of 6 cores to steal, and kept
+its claim because it made progress. Such hosts also raised the survivors' p99 from 109 to 2,003 ms.
+
+**The wakes' tail varies.** The three runs took 9.4, 10.9 and 24.5 s. In the last, 99.9% had ended after 11.1 s, and single GETs of heads were refused or held back for over 10 s. That was not isolated.
