@@ -309,3 +309,43 @@ Jobs that wait for the store ran with both builds at once, up to 14 together. Th
 | Upgrade, longest pause | 285 (241–295) | 278 (254–287) | 0.98 |
 
 The lone wake has the same round trips in both builds: with `--profile 300ms`, two for the wake and four up to the first read.
+
+### With the last changes
+
+[The manual](../docs/benchmarks.md#060-against-050) has the medians and ranges for `f9fdb453`. Each command is `wakedisk bench ... --host-binary BUILD`, and log servers are
+`--log-servers 3 --log-server-capacity 1G`, or `2G` for 800 disks.
+
+| Job | Command | Ran |
+|---|---|---|
+| Serial flush | `flush --disks 1 --warm-up 1s --duration 15s` | In the first group: 22 benchmarks at once, of both builds |
+| 5,000 flushes/s | `flush --rate 50 --warm-up 4s --duration 8s` | First group |
+| Lone wake | `wake --case first-read --disks 1 --repeats 6` | First group |
+| Forks, snapshot, restore | `fork --forks 100 --data-size 16M` | First group |
+| Fork, wake and read; sleep | `start --duration 10s`; `wake --case sleep --repeats 2` | First group |
+| Upgrade | `upgrade --disks 20 --warm-up 4s` | First group |
+| 100 wakes | `wake --case first-read --disks 100 --repeats 1 --dense-size 1M --disk-size 1G` | In the second group, of eight |
+| Flush of 16 MiB | `flush --disks 1 --write-size 16M --warm-up 1s --duration 8s --no-verify` | Second group |
+| Crash; takeover | `crash --think-time 20ms --warm-up 4s`; `takeover --warm-up 6s` | Second group. With log servers, both together for each build |
+| Flushes on log servers | The same, for 2 to 4 s. Those at 5,000/s have `--no-verify` | Alternately |
+| Sequential I/O | `io --size 2G --rounds 0`, and with `--compressibility 1` | Alternately, 11 s apart |
+| Random I/O | `io --size 128M --duration 200ms` | Alternately, 3.5 s apart, so beside the next run's preparation |
+| 800 disks | `takeover --disks 800 --rate 5 --warm-up 6s` | Both builds at once |
+| With log servers | `takeover --disks 800 --rate 25 --real-blocks --disk-skew 1 --hosts 3 --other-disks 100 --warm-up 6s` | Alternately |
+
+| Further figures | 0.5.0 | `f9fdb453` |
+|---|---|---|
+| Takeover p50, 100 disks | 2,363 (2,238–2,384) | 2,315 (2,296–2,418) |
+| With log servers | 1,023 (952–1,086) | 1,015 (936–1,045) |
+| 800 disks | 2,500 (2,401–2,533) | 2,533 (2,521–2,552) |
+| With log servers | 1,939 (1,796–2,010) | 1,523 (1,482–1,576) |
+| Crash, the median guest's pause | 1,736 (1,589–1,767) | 2,741 (2,554–2,944) |
+| A sandbox's sleep, p50 | 149 (144–153) | 146 (139–153) |
+| Log servers' CPU µs per flush at 5,000/s | 205 (196–205) | 199 (191–210) |
+| Host's CPU ms per flush of 16 MiB on log servers | 82 (74–93) | 79 (69–86) |
+| Host's cores during the cold read | 4.15 (3.99–4.17) | 4.02 (4.02–4.08) |
+
+- With more samples, the lone wake and the flush of 16 MiB are level, so their earlier differences were noise.
+- `2f32f34f` overlaps a fork's lookup with its pin. A start went from 14% slower than 0.5.0 to 1%. The burst of 100 forks is still 10% slower.
+- The upgrade's median pause has the ratio 1.12 here and had 0.95 before, and its maximum is level.
+- **Open:** cached reads over NBD at depth 32 have the ratio 0.84 in both series. The first one's pairs were 1.36, 0.84 and 0.64, and two clusters of one build
+  [differ by 14%](#random-reads-and-the-serial-flush-noise), so it may be noise. Clusters that take turns, beside a control, would decide it. That was done only for the other protocols, and before these changes.
