@@ -10,4 +10,4 @@ and its open packs know disks by id. The new epoch's blocks went into a pack of 
 **Fix.** If a log has one disk id under several keys, their heads are read after the seals, when at most one can be held. Records are also repacked by disk and epoch, as their callee always required.
 That costs a GET for each such key.
 
-**Test.** `takeover_ignores_the_head_that_a_wake_has_read_before_an_undelete`, seen to fail without the fix.
+**Test.** `takeover_ignores_the_head_that_a_wake_has_read_before_an_undelete`, seen to fail without the fix. The finder's script then passed three times, and as often with the wakes on a follower.

@@ -196,6 +196,22 @@ mod tests {
         assert!(second.now_or_never().is_none());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn refused_writes_limit_no_reads_and_make_recovery_wait() {
+        let scheduler = Scheduler::new(usize::MAX);
+        (0..200).for_each(|index| scheduler.record_response(Direction::Write, &format!("{index}/key"), index % 2 == 1));
+        let acquire =
+            |direction| tokio::task::unconstrained(scheduler.acquire_permit(Class::Recovery.into(), direction, "key"));
+        let acquire_all = |direction| Vec::from_iter(std::iter::from_fn(|| acquire(direction).now_or_never()));
+        assert_eq!(acquire_all(Direction::Read).len(), Class::Recovery.get_concurrency_limit(usize::MAX));
+        assert!(!scheduler.is_recovery_waiting());
+        let (running, mut waiting) = (acquire_all(Direction::Write), Box::pin(acquire(Direction::Write)));
+        assert!((&mut waiting).now_or_never().is_none() && scheduler.is_recovery_waiting());
+        assert_eq!(running.len(), 8);
+        drop(running);
+        assert!(waiting.now_or_never().is_some() && !scheduler.is_recovery_waiting());
+    }
+
     #[tokio::test]
     async fn heartbeat_does_not_wait_for_reads_of_its_class() {
         let scheduler = Scheduler::new(usize::MAX);

@@ -220,11 +220,13 @@ async fn readers_of_a_hot_directory_delay_neither_a_takeover_nor_the_reads_of_ot
     let [(hot_read_count, _), (_, other_p99)] = [&hot_reads, &other_reads].map(Latencies::take_summary);
     assert!(hot_read_count >= 24_000 && other_p99 <= 200, "hot_read_count={hot_read_count} other_p99={other_p99}");
     // Each step of a takeover waits for all its requests, so five take at least 1 s.
-    let mut seconds = 0.0;
+    let mut total_seconds = 0.0;
     for _ in 0..5 {
-        seconds += measure_burst(&stores[..1], Class::Recovery, 200, "r").await;
+        let seconds = measure_burst(&stores[..1], Class::Recovery, 200, "r").await;
+        assert!(seconds <= 1.1, "seconds={seconds}");
+        total_seconds += seconds;
     }
-    assert!(seconds <= 3.0, "seconds={seconds}");
+    assert!(total_seconds <= 3.0, "total_seconds={total_seconds}");
 }
 
 #[tokio::test(start_paused = true)]
