@@ -41,7 +41,6 @@ One PUT for each wake would take 7.1 s at the limit.
 At full size the wakes still took 1.55 PUTs each, and the last 14.2 s. The first 2 s had 2.6, probably hedged copies. Later intervals had 1.3 to 1.6, with only 2 to 9% of the PUTs refused: the
 request windows keep refusals rare, and I had tied the delay to the throttle factor. It now also follows the time that recent swaps were queued. That has a test, but was not measured at full size here.
 
-## What remains
+## What failed
 
-The first host of 0.5.0 that starts in a cluster of newer hosts does not see the batches that exist at that moment: for up to 10 s and their expansion, or until GC's
-next pass if their host has stopped. Its `list --host` and `list --state` then omit those disks, and its `fsck` reports them. Only a new format would close that.
+Recognizing 0.5.0 by its marker left [K840](bugs/k840-old-host-ignores-batches.md): a host that starts later is in no listing. Batches now need [format 6](format-6.md), and the marker's field is gone.

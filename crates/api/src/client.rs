@@ -426,14 +426,13 @@ impl Client {
 
     fn normalize_error(&self, status: StatusCode, error: ApiError) -> ApiError {
         let api_url = &self.api_url;
-        // Releases before 0.3.0 report an unknown path as `not_found`, which a caller would take for an absent disk.
-        if status == StatusCode::METHOD_NOT_ALLOWED || error.message.starts_with("no route has the path") {
+        if status == StatusCode::METHOD_NOT_ALLOWED || error.kind == ErrorKind::UnknownRoute {
             let message = format!(
                 "the host at {api_url} does not know this request, and did nothing: upgrade it, or use another ({error})"
             );
             return ApiError::new(ErrorKind::UnknownRoute, message);
         }
-        error.infer_reason()
+        error
     }
 
     /// A probe precedes every request that has effects, so a host that would ignore the binding never receives one.

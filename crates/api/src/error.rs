@@ -108,11 +108,6 @@ impl ErrorReason {
     }
 }
 
-// Release 0.4.0 has no `reason`, and both sends and matches these texts instead.
-const UPGRADE_SUFFIX: &str = "has moved its disks to a new process in an upgrade";
-const HANDOVER_PREFIX: &str = "a hand-over is running: ";
-const REPLACEMENT_PREFIX: &str = "the process that listened at ";
-
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
@@ -138,51 +133,28 @@ impl ApiError {
     }
 
     pub fn from_upgraded_process(host_name: &str) -> Self {
-        Self::new(ErrorKind::HeldElsewhere, format!("host {host_name} {UPGRADE_SUFFIX}"))
-            .with_reason(ErrorReason::ProcessUpgraded)
+        Self::new(
+            ErrorKind::HeldElsewhere,
+            format!("host {host_name} has moved its disks to a new process in an upgrade"),
+        )
+        .with_reason(ErrorReason::ProcessUpgraded)
     }
 
     pub fn from_running_handover(host_name: &str) -> Self {
-        Self::new(ErrorKind::HeldElsewhere, format!("{HANDOVER_PREFIX}host {host_name} {UPGRADE_SUFFIX}"))
-            .with_reason(ErrorReason::HandoverRunning)
+        Self::new(
+            ErrorKind::HeldElsewhere,
+            format!("a hand-over is running: host {host_name} has moved its disks to a new process in an upgrade"),
+        )
+        .with_reason(ErrorReason::HandoverRunning)
     }
 
     pub fn from_replaced_process(api_url: &str) -> Self {
-        Self::new(ErrorKind::HostUnreachable, format!("{REPLACEMENT_PREFIX}{api_url} has been replaced"))
+        Self::new(ErrorKind::HostUnreachable, format!("the process that listened at {api_url} has been replaced"))
             .with_reason(ErrorReason::ProcessReplaced)
     }
 
     /// See [`ErrorReason::is_upgrade`].
     pub fn is_upgrade_refusal(&self) -> bool {
         self.reason.is_some_and(ErrorReason::is_upgrade)
-    }
-
-    /// Derives a missing `reason` from `message`.
-    pub(crate) fn infer_reason(self) -> Self {
-        let inferred = match self.kind {
-            ErrorKind::HeldElsewhere if self.message.ends_with(UPGRADE_SUFFIX) => {
-                let is_running = self.message.starts_with(HANDOVER_PREFIX);
-                Some(if is_running { ErrorReason::HandoverRunning } else { ErrorReason::ProcessUpgraded })
-            }
-            ErrorKind::HostUnreachable if self.message.starts_with(REPLACEMENT_PREFIX) => {
-                Some(ErrorReason::ProcessReplaced)
-            }
-            _ => None,
-        };
-        Self { reason: self.reason.or(inferred), ..self }
-    }
-}
-
-#[test]
-fn exchanges_reasons_with_a_host_that_knows_only_their_messages() {
-    let upgraded = "host a has moved its disks to a new process in an upgrade";
-    for (error, kind, message) in [
-        (ApiError::from_upgraded_process("a"), "held_elsewhere", upgraded),
-        (ApiError::from_running_handover("a"), "held_elsewhere", &format!("a hand-over is running: {upgraded}")),
-        (ApiError::from_replaced_process("a"), "host_unreachable", "the process that listened at a has been replaced"),
-        (ApiError::invalid_argument(upgraded), "invalid_argument", upgraded),
-    ] {
-        let received: ApiError = serde_json::from_value(serde_json::json!({"kind": kind, "message": message})).unwrap();
-        assert_eq!(received.infer_reason(), error);
     }
 }

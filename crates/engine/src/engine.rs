@@ -110,7 +110,7 @@ impl Engine {
     pub async fn finish_start(&self) -> Result<()> {
         self.wait_for_log().await;
         // A finalization that began before this host's log was listed does not wait for it.
-        if !self.gate.is_finalized().await? {
+        if !self.gate.confirm_format_6().await? {
             self.supervisor.spawn_task("format poll", self.gate.clone().poll_until_finalized());
         }
         Ok(())
@@ -138,7 +138,6 @@ impl Engine {
             store.clone(),
             gate.clone(),
             hedges.clone(),
-            descriptors.clone(),
             environment.clone(),
             config.max_unbatched_entry_count,
         );
@@ -344,7 +343,6 @@ impl Engine {
                 gate.clone(),
                 keys,
                 heads.clone(),
-                descriptors.clone(),
                 collector.clone(),
             ),
             config,
@@ -479,7 +477,7 @@ impl Engine {
         &self.fsck
     }
 
-    /// Moves the bucket to format 5, and keeps `report` up to date. Fails while a host of 0.4.0 runs.
+    /// Moves the bucket to format 6, and keeps `report` up to date. Fails while a host of an earlier release runs.
     pub async fn finalize_bucket(&self, report: &Mutex<FinalizeReport>) -> Result<()> {
         Finalizer { manager: &self.manager, report }.finalize_bucket().await
     }

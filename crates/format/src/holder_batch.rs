@@ -7,10 +7,3 @@ use crate::DiskName;
 pub struct HolderBatch {
     pub disk_names: Vec<DiskName>,
 }
-
-/// The marker of a log. It also decodes as a [`Marker`](crate::Marker), which releases before 0.6.0 write instead.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct LogMarker {
-    /// Makes the object larger than any `Marker`, so a listing shows it.
-    pub reads_holder_batches: bool,
-}

@@ -36,7 +36,7 @@ mod zone;
 pub use backup::{
     BACKUP_CLOCK_KEY, BACKUP_SCHEDULE_KEY, BACKUP_SETTINGS_KEY, BackupKey, decode_backup_object, encode_backup_object,
 };
-pub use bucket_format::{BucketFormat, ClusterIdentity, FINALIZED_VERSION, Features};
+pub use bucket_format::{BucketFormat, ClusterIdentity, FINALIZED_VERSION, FORMAT_6_VERSION, Features};
 pub use checkpoint_table::{CheckpointTable, InterimCheckpoint};
 pub use cipher::{KEY_SIZE, KeyBytes, KeyId, SecretKey, SectionCipher};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
@@ -50,7 +50,7 @@ pub use head::{
 };
 pub use head_generations::{DiskEpoch, HeadGenerations};
 pub use history::{AccessHistory, HistoryEntry};
-pub use holder_batch::{HolderBatch, LogMarker};
+pub use holder_batch::HolderBatch;
 pub use ids::{
     AttachmentId, BucketId, ClusterId, DiskId, DiskKey, DiskName, LogId, NameError, PackId, PackPosition, PinId,
     REPLICA_PREFIX, SnapshotId, SnapshotName, StreamIncarnation, TenantName, is_replica_name,
@@ -88,7 +88,7 @@ pub use tenant::{
 };
 pub use wakedisk_block::BLOCK_SIZE;
 
-/// The version of messages between hosts, and the `host_format_version` that release 0.4.0 expects of its peers.
+/// The version of messages between hosts, and the `host_format_version` of a descriptor.
 pub const FORMAT_VERSION: u8 = 3;
 /// A chunk is the most that one frame holds.
 pub const BLOCKS_PER_CHUNK: u64 = 16;

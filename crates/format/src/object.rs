@@ -6,9 +6,9 @@ use prost::Message;
 use crate::schema::{self, Wire, parse_message};
 use crate::section::{append_section, decode_section};
 use crate::{
-    BucketFormat, CheckpointTable, ClusterIdentity, Codec, CommitHeader, FINALIZED_VERSION, Features, FormatError,
-    GcAudit, GcBatch, GcClock, GroupMarker, Head, Invariants, KeyStoreBinding, LogDescriptor, MasterKeyRecord, Pin,
-    SnapshotDirectory, SnapshotPage, TenantRecord, format1,
+    BucketFormat, CheckpointTable, ClusterIdentity, Codec, CommitHeader, FINALIZED_VERSION, FORMAT_6_VERSION, Features,
+    FormatError, GcAudit, GcBatch, GcClock, GroupMarker, Head, Invariants, KeyStoreBinding, LogDescriptor,
+    MasterKeyRecord, Pin, SnapshotDirectory, SnapshotPage, TenantRecord, format1,
 };
 
 const MIRRORED_COMMIT_VERSION: u8 = 4;
@@ -79,7 +79,7 @@ define_object!(
     version = 3,
     schema::DescriptorMessage,
     format1::parse_descriptor,
-    max_version = FINALIZED_VERSION,
+    max_version = FORMAT_6_VERSION,
     get_descriptor_version
 );
 define_object!(
@@ -91,7 +91,14 @@ define_object!(
     get_commit_version
 );
 define_object!(ClusterIdentity, version = 5, schema::ClusterIdentityMessage, refuse_format_1);
-define_object!(BucketFormat, version = 5, schema::BucketFormatMessage, refuse_format_1);
+define_object!(
+    BucketFormat,
+    version = 5,
+    schema::BucketFormatMessage,
+    refuse_format_1,
+    max_version = FORMAT_6_VERSION,
+    get_bucket_format_version
+);
 define_object!(MasterKeyRecord, version = 5, schema::MasterKeyMessage, refuse_format_1);
 define_object!(KeyStoreBinding, version = 5, schema::KeyStoreBindingMessage, refuse_format_1);
 define_object!(crate::KeyStoreOwner, version = 5, schema::KeyStoreOwnerMessage, refuse_format_1);
@@ -103,7 +110,6 @@ define_object!(GcAudit, version = 3, schema::GcAuditMessage, refuse_format_1);
 define_object!(crate::QuotaLedger, version = 5, schema::QuotaLedgerMessage, refuse_format_1);
 define_object!(crate::PurgeNotice, version = 3, schema::PurgeNoticeMessage, refuse_format_1);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
-define_object!(crate::LogMarker, version = 2, schema::LogMarkerMessage, refuse_format_1);
 define_object!(crate::HolderBatch, version = 3, schema::HolderBatchMessage, refuse_format_1);
 define_object!(HeadEntry, version = 2, schema::HeadEntryMessage, refuse_format_1);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
@@ -116,8 +122,19 @@ fn get_head_version(head: &Head) -> u8 {
     if head.tenant.is_some() { FINALIZED_VERSION } else { Head::VERSION }
 }
 
+/// A host that cannot read a descriptor can neither take its log over nor send its host a request.
 fn get_descriptor_version(descriptor: &LogDescriptor) -> u8 {
-    if descriptor.features.contains(Features::WRITES_FORMAT_5) { FINALIZED_VERSION } else { LogDescriptor::VERSION }
+    if descriptor.features.contains(Features::WRITES_FORMAT_6) {
+        FORMAT_6_VERSION
+    } else if descriptor.features.intersects(Features::WRITES_FORMAT_5 | Features::READS_FORMAT_6) {
+        FINALIZED_VERSION
+    } else {
+        LogDescriptor::VERSION
+    }
+}
+
+fn get_bucket_format_version(format: &BucketFormat) -> u8 {
+    if format.is_format_6 { FORMAT_6_VERSION } else { BucketFormat::VERSION }
 }
 
 /// Release 0.3.0 must not recover a mirrored group: it would check each lane in only one store, and take one copy of a

@@ -153,7 +153,12 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
             host_format_version: 2,
             ..LogDescriptor::default()
         };
-        for (features, version) in [(Features::READS_FORMAT_5, 3), (Features::from_bits_retain(u64::MAX), 5)] {
+        for (features, version) in [
+            (Features::READS_FORMAT_5, 3),
+            (Features::WRITES_FORMAT_5, 5),
+            (Features::READS_FORMAT_6, 5),
+            (Features::from_bits_retain(u64::MAX), 6),
+        ] {
             let descriptor = LogDescriptor { features, ..descriptor.clone() };
             let encoded = encode_object(KEY, &descriptor);
             assert_eq!((encoded[0], decode_object(KEY, &encoded)), (version, Ok(descriptor)));
@@ -187,7 +192,11 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     assert_object_round_trip(GroupMarker { store_index: Some(0) });
     assert_object_round_trip(CommitHeader::Seal);
     assert_object_round_trip(Marker);
-    assert_object_round_trip(BucketFormat { is_finalized: true });
+    for (is_format_6, version) in [(false, 5), (true, 6)] {
+        let format = BucketFormat { is_finalized: true, is_format_6 };
+        let encoded = encode_object(KEY, &format);
+        assert_eq!((encoded[0], decode_object(KEY, &encoded)), (version, Ok(format)));
+    }
     assert_object_round_trip(ClusterIdentity { id: 7.into() });
     assert_object_round_trip(CordonState { is_set: true, nonce: 7 });
     assert_object_round_trip(wakedisk_format::HeadEntry { disk_id: Some(7.into()) });

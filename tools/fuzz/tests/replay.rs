@@ -87,7 +87,7 @@ fn replays_stored_objects_of_every_version() {
         ("pin", Pin::MAX_VERSION),
         ("descriptor", LogDescriptor::MAX_VERSION),
         ("commit header", CommitHeader::MAX_VERSION),
-        ("bucket format", BucketFormat::VERSION),
+        ("bucket format", BucketFormat::MAX_VERSION),
         ("gc clock", GcClock::VERSION),
         ("gc batch", GcBatch::VERSION),
         ("gc audit", GcAudit::VERSION),

@@ -28,7 +28,7 @@ pub enum Rule {
     ExpandBeforeRemoval,
     /// A listing reads the batches before the entries.
     ListBatchesFirst,
-    /// A swap relies on a batch only if every host that was running before reads batches.
+    /// A swap relies on a batch only if no host that ignores batches can run.
     BatchOnlyWithoutOlderHosts,
 }
 

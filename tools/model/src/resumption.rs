@@ -48,8 +48,6 @@ pub enum Rule {
     LockJournalBeforeAdopting,
     /// It refuses a disk whose journal shows a later resumption.
     AdoptOnlyUnresumedJournal,
-    /// A hand-over to a release without journals abandons the journal first.
-    AbandonJournalBeforeRollback,
 }
 
 /// The bounds of one scenario.
@@ -109,10 +107,7 @@ enum Process {
     /// The guest is paused, and the swap of a hand-over is in flight.
     HandingOver,
     /// A successor that has its log, and waits for the disk.
-    Receiving {
-        has_journals: bool,
-    },
-    ServingWithoutJournal,
+    Receiving,
     Exited,
 }
 
@@ -175,9 +170,7 @@ pub enum Step {
     ApplySwap,
     ConfirmSwap,
     /// Starts the next process, and sends the swap that names its log.
-    HandOver {
-        has_journals: bool,
-    },
+    HandOver,
     Adopt,
 }
 
@@ -234,17 +227,15 @@ impl ResumptionModel {
                 (state.processes[index], log.has_lease) = (Process::Exited, false);
                 state.has_ended |= !is_suspension;
             }
-            Step::HandOver { has_journals }
+            Step::HandOver
                 if self.has_handovers && is_holder && state.processes.get(index + 1) == Some(&Process::Absent) =>
             {
                 let wake_nonce = PEER + 1 + index;
                 journal.handover_nonce = self.has_rule(Rule::RecordHandoverNonce).then_some(wake_nonce);
-                journal.is_abandoned = !has_journals && self.has_rule(Rule::AbandonJournalBeforeRollback);
                 state.swaps[index] =
                     Some((state.head, Head { holder: Some(index + 1), wake_nonce, generation, ..state.head }));
                 state.processes[index] = Process::HandingOver;
-                (state.processes[index + 1], state.logs[index + 1].has_lease) =
-                    (Process::Receiving { has_journals }, true);
+                (state.processes[index + 1], state.logs[index + 1].has_lease) = (Process::Receiving, true);
             }
             _ => return None,
         }
@@ -260,12 +251,8 @@ impl ResumptionModel {
         Some(())
     }
 
-    fn adopt_disk(&self, state: &mut State, index: usize, has_journals: bool) -> Option<()> {
+    fn adopt_disk(&self, state: &mut State, index: usize) -> Option<()> {
         let head = state.moved_head.take().filter(|head| head.holder == Some(index))?;
-        if !has_journals {
-            state.processes[index] = Process::ServingWithoutJournal;
-            return Some(());
-        }
         let journal = state.journal;
         let is_unresumed = journal.handover_nonce == Some(head.wake_nonce) && journal.next_wake_nonce.is_none();
         if state.is_journal_locked() && self.has_rule(Rule::LockJournalBeforeAdopting)
@@ -359,10 +346,7 @@ impl ResumptionModel {
                 self.examine_head(state, index)?
             }
             (Process::HandingOver, Step::ConfirmSwap) => Self::confirm_handover(state, index)?,
-            (Process::Receiving { has_journals }, Step::Adopt) => self.adopt_disk(state, index, has_journals)?,
-            (Process::ServingWithoutJournal, Step::CompleteEarly) if state.completed_write_count < self.write_count => {
-                state.completed_write_count += 1;
-            }
+            (Process::Receiving, Step::Adopt) => self.adopt_disk(state, index)?,
             (Process::Resuming, Step::ConfirmSwap) => self.confirm_swap(state, index)?,
             (Process::Serving { generation }, step) => self.apply_serving_step(state, index, generation, step)?,
             _ => return None,
@@ -394,10 +378,10 @@ impl Model for ResumptionModel {
             ExamineHead,
             ApplySwap,
             ConfirmSwap,
+            HandOver,
             Adopt,
         ];
-        let variable_steps = [false, true]
-            .map(|flag| [Write { has_space: flag }, Sleep { is_suspension: flag }, HandOver { has_journals: flag }]);
+        let variable_steps = [false, true].map(|flag| [Write { has_space: flag }, Sleep { is_suspension: flag }]);
         for step in steps.iter().chain(variable_steps.as_flattened()) {
             actions.extend((0..PROCESS_COUNT).map(|index| Action::Process(index, *step)));
         }

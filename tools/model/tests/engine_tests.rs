@@ -336,7 +336,7 @@ fn maps_each_rule_of_holder_index_to_an_engine_test() {
         RemoveOnlyRecoveredEntry: "rules::holder_index::keeps_the_entry_of_a_wake_until_its_late_swap",
         ExpandBeforeRemoval: "rules::holder_batches::keeps_a_batch_until_its_entries_are_written",
         ListBatchesFirst: "rules::holder_batches::listing_finds_the_disks_of_a_batch_that_is_expanded_meanwhile",
-        BatchOnlyWithoutOlderHosts: "rules::holder_batches::each_wake_writes_its_entry_beside_an_older_host",
+        BatchOnlyWithoutOlderHosts: "rules::holder_batches::each_wake_writes_its_entry_while_an_older_host_can_start",
     }
 }
 
@@ -482,7 +482,6 @@ fn maps_each_rule_of_resumption_to_an_engine_test() {
         AwaitLeaseOfSuccessor: "rules::handover::resumes_a_disk_in_transit_after_the_lease_of_the_successor",
         LockJournalBeforeAdopting: "rules::handover::successor_continues_the_journal_and_has_its_lock",
         AdoptOnlyUnresumedJournal: "rules::handover::successor_refuses_a_journal_that_was_resumed",
-        AbandonJournalBeforeRollback: "rules::handover::rollback_leaves_no_journal_to_resume_from",
     }
 }
 

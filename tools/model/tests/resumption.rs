@@ -34,5 +34,4 @@ define_rule_tests! {
     requires_await_lease_of_successor: AwaitLeaseOfSuccessor, HANDOVERS, OLD_HOLDER_IS_FENCED;
     requires_lock_journal_before_adopting: LockJournalBeforeAdopting, HANDOVERS, OLD_HOLDER_IS_FENCED;
     requires_adopt_only_unresumed_journal: AdoptOnlyUnresumedJournal, HANDOVERS, GUEST_HAS_ITS_WRITES;
-    requires_abandon_journal_before_rollback: AbandonJournalBeforeRollback, HANDOVERS, GUEST_HAS_ITS_WRITES;
 }

@@ -9,24 +9,18 @@ use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Mutex as AsyncMutex;
-use tokio::time::{Instant, timeout};
-use wakedisk_format::{
-    CordonState, LogDescriptor, LogId, LogMarker, LogState, Marker, decode_object, encode_object, keys,
-};
+use tokio::time::timeout;
+use wakedisk_format::{CordonState, LogDescriptor, LogId, LogState, Marker, decode_object, encode_object, keys};
 use wakedisk_store::{Class, ETag, Environment, Object, Requester, Store, WriteOutcome};
 
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::HedgeBudget;
 use crate::protocol;
-use crate::util::race::race_copies;
 use crate::util::reread::read_until_confirmed;
 
 /// Guests wait for a read in [`Class::Commit`], so it gets a further request after each of these delays.
 const COMMIT_HEDGE_DELAYS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_millis(500), Duration::from_secs(1)];
-
-const MAX_LISTING_COPY_COUNT: usize = 3;
 
 const LOG_SERVER_MARKER_KEY: &str = "cluster/log-servers";
 
@@ -59,10 +53,6 @@ impl StoredDescriptor {
     }
 }
 
-fn encode_log_marker(key: &str) -> Bytes {
-    encode_object(key, &LogMarker { reads_holder_batches: true })
-}
-
 fn format_superseded_marker_key(log_id: LogId) -> String {
     keys::format_log_prefix(log_id) + "superseded"
 }
@@ -72,17 +62,13 @@ pub(crate) struct DescriptorStore {
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     created_log_ids: Mutex<BTreeSet<LogId>>,
-    /// When the latest listing of the logs began, and whether all their hosts read batches of holders' entries.
-    last_listing: Mutex<Option<(Instant, bool)>>,
-    /// Lets concurrent batches share a listing.
-    listing_lock: AsyncMutex<()>,
     shared_reads: Mutex<BTreeMap<LogId, WeakShared<BoxFuture<'static, Result<StoredDescriptor>>>>>,
 }
 
 impl DescriptorStore {
     pub fn new(store: Arc<Store>, hedges: Arc<HedgeBudget>, environment: Arc<dyn Environment>) -> Arc<Self> {
-        let (created_log_ids, last_listing, listing_lock, shared_reads) = Default::default();
-        Arc::new(Self { store, hedges, environment, created_log_ids, last_listing, listing_lock, shared_reads })
+        let (created_log_ids, shared_reads) = Default::default();
+        Arc::new(Self { store, hedges, environment, created_log_ids, shared_reads })
     }
 
     fn observe_descriptor(&self, log_id: LogId, descriptor: LogDescriptor, etag: ETag) -> StoredDescriptor {
@@ -186,7 +172,7 @@ impl DescriptorStore {
             if let WriteOutcome::Written(etag) = self.store.create(Class::Recovery.into(), &key, body).await {
                 self.created_log_ids.lock().insert(log_id);
                 let marker_key = keys::format_log_marker_key(log_id);
-                let (marker, class) = (encode_log_marker(&marker_key), Class::Recovery);
+                let (marker, class) = (encode_object(&marker_key, &Marker), Class::Recovery);
                 let copy_count = self.hedges.choose_write_copy_count(class, &marker_key, 0);
                 self.store.put_immutable_hedged(class.into(), &marker_key, marker, copy_count).await;
                 return self.observe_descriptor(log_id, descriptor, etag);
@@ -307,34 +293,8 @@ impl DescriptorStore {
 
     /// Lists the logs that have not been recovered and cleaned up, in order of id.
     pub async fn list_logs(&self, class: Class) -> Vec<LogId> {
-        let (started_at, marker_size) = (Instant::now(), encode_log_marker("").len() as u64);
         let markers = self.store.list_all(class.into(), keys::LOG_MARKERS_PREFIX, None).await;
         self.hedges.set_host_count(markers.len());
-        let parsed = markers.iter().filter_map(|marker| Some((keys::parse_log_marker_key(&marker.key)?, marker.size)));
-        let mut last_listing = self.last_listing.lock();
-        if last_listing.is_none_or(|(time, _)| time <= started_at) {
-            *last_listing = Some((started_at, parsed.clone().all(|(_, size)| size >= marker_size)));
-        }
-        parsed.map(|(log_id, _)| log_id).collect()
-    }
-
-    /// Returns whether the latest listing had a log of release 0.5.0 or earlier.
-    pub fn has_log_of_previous_release(&self) -> bool {
-        self.last_listing.lock().is_some_and(|(_, are_all_current)| !are_all_current)
-    }
-
-    /// Returns false if the latest listing had a log whose host does not read batches of holders' entries.
-    pub fn are_holder_batches_read(&self) -> bool {
-        !self.has_log_of_previous_release()
-    }
-
-    /// Like [`Self::are_holder_batches_read`], for a listing that began at most `max_age` before this call.
-    pub async fn confirm_holder_batches_are_read(&self, class: Class, max_age: Duration) -> bool {
-        let (called_at, _guard) = (Instant::now(), self.listing_lock.lock().await);
-        if self.last_listing.lock().is_none_or(|(time, _)| time + max_age < called_at) {
-            let copy_count = self.hedges.choose_copy_count(class, 0).min(MAX_LISTING_COPY_COUNT);
-            race_copies(copy_count, || self.list_logs(class)).await;
-        }
-        self.are_holder_batches_read()
+        markers.iter().filter_map(|marker| keys::parse_log_marker_key(&marker.key)).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Whether the bucket may contain format 5.
+//! Which formats the bucket may contain.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +14,17 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A bucket only moves to later stages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FormatStage {
-    /// Hosts of release 0.4.0 may run, so every object has a version that they read.
+    /// The bucket has no indexes, and its heads have the versions of release 0.4.0.
     #[default]
     Compatible,
-    /// Heads and descriptors are written with version 5, and the migrations run.
-    Finalizing,
-    /// Every host was at least `Finalizing` before the migrations began, and they have finished.
-    Finalized,
+    /// Heads are written with version 5, and the migrations run.
+    FinalizingFormat5,
+    /// Every host was at least `FinalizingFormat5` before the migrations began, and they have finished.
+    Format5,
+    /// No host of release 0.5.0 can start, and descriptors are written with version 6.
+    FinalizingFormat6,
+    /// Every active log had a descriptor of version 6, and no log of release 0.5.0 was left to recover.
+    Format6,
 }
 
 pub(crate) struct FormatGate {
@@ -38,27 +42,44 @@ impl FormatGate {
         *self.known_stage.lock()
     }
 
+    /// Returns whether this host has seen that the bucket has its indexes and its GC queue.
+    pub fn has_format_5(&self) -> bool {
+        self.get_known_stage() >= FormatStage::Format5
+    }
+
+    /// Returns whether this host has seen that it may write what release 0.5.0 would misread.
+    pub fn has_format_6(&self) -> bool {
+        self.get_known_stage() == FormatStage::Format6
+    }
+
     /// Returns the flags that this host publishes in its descriptor.
     pub fn get_features(&self) -> Features {
-        match self.get_known_stage() {
-            FormatStage::Compatible => Features::READS_FORMAT_5 | Features::WRITES_TENANT_MARKERS,
-            _ => Features::READS_FORMAT_5 | Features::WRITES_TENANT_MARKERS | Features::WRITES_FORMAT_5,
-        }
+        let stage = self.get_known_stage();
+        let mut features = Features::READS_FORMAT_5 | Features::WRITES_TENANT_MARKERS | Features::READS_FORMAT_6;
+        features.set(Features::WRITES_FORMAT_5, stage >= FormatStage::FinalizingFormat5);
+        features.set(Features::WRITES_FORMAT_6, stage >= FormatStage::FinalizingFormat6);
+        features
     }
 
-    /// Returns whether a host with `features` cannot read the heads that this host writes.
+    /// Returns whether a host with `features` cannot read the descriptors that this host writes.
     pub fn is_excluded(&self, features: Features) -> bool {
-        self.get_known_stage() > FormatStage::Compatible && !features.contains(Features::READS_FORMAT_5)
+        let is_format_6_written = self.get_known_stage() >= FormatStage::FinalizingFormat6;
+        !features.contains(if is_format_6_written { Features::READS_FORMAT_6 } else { Features::READS_FORMAT_5 })
     }
 
-    /// Sends a GET unless the bucket is known to be finalized.
-    pub async fn is_finalized(&self) -> Result<bool> {
-        Ok(self.get_known_stage() == FormatStage::Finalized || self.read_stage().await? == FormatStage::Finalized)
+    /// Like [`Self::has_format_5`], but sends a GET before it returns false.
+    pub async fn confirm_format_5(&self) -> Result<bool> {
+        Ok(self.has_format_5() || self.read_stage().await? >= FormatStage::Format5)
     }
 
-    /// Fails unless the bucket is finalized. `feature` is the subject of the error, such as "a backup".
-    pub async fn require_finalized(&self, feature: &str) -> Result<()> {
-        if self.is_finalized().await? {
+    /// Like [`Self::has_format_6`], but sends a GET before it returns false.
+    pub async fn confirm_format_6(&self) -> Result<bool> {
+        Ok(self.has_format_6() || self.read_stage().await? == FormatStage::Format6)
+    }
+
+    /// Fails unless the bucket has format 5. `feature` is the subject of the error, such as "a backup".
+    pub async fn require_format_5(&self, feature: &str) -> Result<()> {
+        if self.confirm_format_5().await? {
             return Ok(());
         }
         Err(EngineError::Conflict(format!(
@@ -87,7 +108,8 @@ impl FormatGate {
     /// Moves the bucket to `stage`, unless it is in that or a later one.
     pub async fn advance_stage(&self, stage: FormatStage) -> Result<()> {
         let (key, requester) = (keys::BUCKET_FORMAT_KEY, Class::Control.into());
-        let body = encode_object(key, &BucketFormat { is_finalized: stage == FormatStage::Finalized });
+        let is_finalized = matches!(stage, FormatStage::Format5 | FormatStage::Format6);
+        let body = encode_object(key, &BucketFormat { is_finalized, is_format_6: stage > FormatStage::Format5 });
         loop {
             let outcome = match self.store.get(requester, key, None).await {
                 Some(object) if self.record_stage(decode_stage(&object.bytes)?) >= stage => return Ok(()),
@@ -110,9 +132,9 @@ impl FormatGate {
         futures::join!(is_empty(keys::HEADS_PREFIX), is_empty(keys::LOGS_PREFIX)) == (true, true)
     }
 
-    /// Returns once the bucket is finalized, or has the format of a later release.
+    /// Returns once the bucket has format 6, or that of a later release.
     pub async fn poll_until_finalized(self: Arc<Self>) {
-        while self.is_finalized().await == Ok(false) {
+        while self.confirm_format_6().await == Ok(false) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -121,10 +143,12 @@ impl FormatGate {
 /// A damaged object still shows that a finalization has begun, and the next one replaces it.
 fn decode_stage(bytes: &[u8]) -> Result<FormatStage> {
     match decode_object(keys::BUCKET_FORMAT_KEY, bytes) {
-        Ok(BucketFormat { is_finalized: true }) => Ok(FormatStage::Finalized),
+        Ok(BucketFormat { is_finalized: true, is_format_6: true }) => Ok(FormatStage::Format6),
+        Ok(BucketFormat { is_finalized: false, is_format_6: true }) => Ok(FormatStage::FinalizingFormat6),
+        Ok(BucketFormat { is_finalized: true, is_format_6: false }) => Ok(FormatStage::Format5),
         Err(error @ FormatError::UnsupportedVersion { .. }) => {
             Err(EngineError::from_format_error(keys::BUCKET_FORMAT_KEY, error))
         }
-        Ok(_) | Err(_) => Ok(FormatStage::Finalizing),
+        Ok(_) | Err(_) => Ok(FormatStage::FinalizingFormat5),
     }
 }

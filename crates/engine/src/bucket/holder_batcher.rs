@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all};
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use wakedisk_format::keys::{HolderBatchKey, HolderEntry};
 use wakedisk_format::{DiskName, Holder, HolderBatch, Marker, encode_object};
 use wakedisk_store::{Class, Direction, Environment, SaturatingDuration, Store};
 
-use super::DescriptorStore;
+use super::FormatGate;
 use crate::pacing::hedging::HedgeBudget;
 
 /// The removal of a batch is validated by a read of up to this many heads.
@@ -27,8 +27,6 @@ const QUEUED_SWAP_FACTOR: u32 = 2;
 /// The weight of one swap in `queue_delay` is one in this many.
 const MEAN_SWAP_COUNT: u32 = 8;
 const QUEUE_DELAY_RETENTION: Duration = Duration::from_secs(2);
-/// A batch relies on a listing of the logs that is at most this old.
-const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
 
 /// The PUT of an entry, which proceeds while nothing awaits it.
 pub(crate) type EntryWrite = Shared<BoxFuture<'static, ()>>;
@@ -51,7 +49,7 @@ pub(super) struct WrittenBatch {
 pub(super) struct HolderBatcher {
     store: Arc<Store>,
     hedges: Arc<HedgeBudget>,
-    descriptors: Arc<DescriptorStore>,
+    gate: Arc<FormatGate>,
     environment: Arc<dyn Environment>,
     max_unbatched_count: usize,
     /// Each unfinished write holds a clone.
@@ -66,7 +64,7 @@ impl HolderBatcher {
     pub fn new(
         store: Arc<Store>,
         hedges: Arc<HedgeBudget>,
-        descriptors: Arc<DescriptorStore>,
+        gate: Arc<FormatGate>,
         environment: Arc<dyn Environment>,
         max_unbatched_count: usize,
     ) -> Arc<Self> {
@@ -74,7 +72,7 @@ impl HolderBatcher {
         Arc::new(Self {
             store,
             hedges,
-            descriptors,
+            gate,
             environment,
             max_unbatched_count,
             write_token,
@@ -138,7 +136,8 @@ impl HolderBatcher {
     /// Returns how long a new write waits for further entries.
     fn choose_delay(&self) -> Duration {
         let write_count = Arc::strong_count(&self.write_token) - 1;
-        if !self.descriptors.are_holder_batches_read() {
+        // Rule `BatchOnlyWithoutOlderHosts`.
+        if !self.gate.has_format_6() {
             return Duration::ZERO;
         }
         let excess = Duration::saturating_from_secs_f64(self.store.get_throttle_factor(Direction::Write) - 1.0);
@@ -153,20 +152,13 @@ impl HolderBatcher {
             let copy_count = if is_hedged { self.hedges.choose_write_copy_count(class, &object_key, 0) } else { 1 };
             self.store.create_hedged(class.into(), &object_key, body, copy_count).await;
         };
-        let write_entry = |name: &DiskName| {
+        if let [name] = &disk_names[..] {
             let object_key = key.build_entry(name).format_key();
             let body = encode_object(&object_key, &Marker);
-            write_object(object_key, body, is_hedged)
-        };
-        if let [name] = &disk_names[..] {
-            return write_entry(name).await;
+            return write_object(object_key, body, is_hedged).await;
         }
         let body = encode_object(&key.format(), &HolderBatch { disk_names: disk_names.clone() });
-        let write_batch = write_object(key.format(), body, true);
-        // Rule `BatchOnlyWithoutOlderHosts`.
-        if !futures::join!(write_batch, self.descriptors.confirm_holder_batches_are_read(class, MAX_LISTING_AGE)).1 {
-            join_all(disk_names.iter().map(write_entry)).await;
-        }
+        write_object(key.format(), body, true).await;
         self.written_batches.lock().push(WrittenBatch { key, disk_names, written_at: Instant::now() });
     }
 

@@ -13,7 +13,7 @@ use wakedisk_format::{DiskKey, DiskName, DiskState, Marker, encode_object, keys}
 use wakedisk_store::{MAX_KEYS_PER_REQUEST, Requester};
 
 use super::listing::merge_pages;
-use super::{FormatStage, HeadStore, StoredHead};
+use super::{HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
@@ -172,7 +172,7 @@ impl HeadStore {
 
     /// Returns whether `name` shows no trace of an incarnation after the first.
     pub async fn is_first_incarnation_newest(&self, requester: Requester, name: &DiskName) -> bool {
-        if self.gate.get_known_stage() != FormatStage::Finalized {
+        if !self.gate.has_format_5() {
             // A later head has a marker while it is being swapped, so the listing cannot omit both.
             let first_key = keys::format_head_key(&build_key(name, 0));
             let page = self.store.list_page(requester, &keys::format_incarnations_prefix(name), None, 2).await;
@@ -224,7 +224,7 @@ impl HeadStore {
     pub async fn write_incarnation_markers(&self, requester: Requester, current: &StoredHead) {
         let StoredHead { key, head, is_format_5, .. } = current;
         // Such a version is the result of a swap.
-        let is_marked = *is_format_5 && !head.was_never_live && self.gate.get_known_stage() == FormatStage::Finalized;
+        let is_marked = *is_format_5 && !head.was_never_live && self.gate.has_format_5();
         if key.incarnation == 0 || is_marked || self.marked_keys.lock().get(key).is_some() {
             return;
         }

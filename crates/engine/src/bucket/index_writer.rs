@@ -12,8 +12,8 @@ use wakedisk_format::keys::{HolderBatchKey, HolderEntry, IndexKind};
 use wakedisk_format::{DiskId, DiskKey, DiskName, HeadEntry, Holder, LogId, encode_object};
 use wakedisk_store::{Class, Environment, Requester, Store};
 
+use super::FormatGate;
 use super::holder_batcher::{EntryWrite, HolderBatcher, WrittenBatch};
-use super::{DescriptorStore, FormatGate};
 use crate::pacing::hedging::HedgeBudget;
 
 /// A disk is handed to a log only once.
@@ -94,12 +94,11 @@ impl IndexWriter {
         store: Arc<Store>,
         gate: Arc<FormatGate>,
         hedges: Arc<HedgeBudget>,
-        descriptors: Arc<DescriptorStore>,
         environment: Arc<dyn Environment>,
         max_unbatched_count: usize,
     ) -> Arc<Self> {
         let batcher =
-            HolderBatcher::new(store.clone(), hedges.clone(), descriptors, environment.clone(), max_unbatched_count);
+            HolderBatcher::new(store.clone(), hedges.clone(), gate.clone(), environment.clone(), max_unbatched_count);
         Arc::new(Self { store, gate, hedges, environment, batcher, holder_entries: Mutex::default() })
     }
 
@@ -162,7 +161,7 @@ impl IndexWriter {
         })
     }
 
-    /// Makes this process remove the entry of a hand-over after use. It writes that too, since release 0.4.0 does not.
+    /// Makes this process remove the entry of a hand-over after use. It writes one under a nonce that it knows.
     pub fn adopt_holder_entry(self: &Arc<Self>, holder: &Holder, key: &DiskKey) {
         let _guard = self.prepare_handover_entry(holder, &key.name);
         self.update_entry(holder, key, |_| {});

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use wakedisk_format::{ClusterId, LogDescriptor, LogState};
+use wakedisk_format::{ClusterId, Features, LogDescriptor, LogState};
 use wakedisk_store::{Capabilities, Class, probe_store, probe_store_for_guests};
 
 use super::{Dependencies, Engine};
@@ -14,18 +14,11 @@ use crate::pacing::hedging::MAX_METADATA_COPY_COUNT;
 
 /// A running host changes its descriptor within this time.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The releases whose data this one reads, but whose hosts it cannot run beside.
-const UNSUPPORTED_VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 impl Engine {
     /// Returns the id in the bucket, which the first call creates.
     pub async fn get_cluster_id(&self) -> Result<ClusterId> {
         read_or_create_cluster_id(&self.store).await
-    }
-
-    /// Returns whether this host writes format 5, as every host does before a finalization changes any head.
-    pub fn is_format_5_written(&self) -> bool {
-        self.gate.get_known_stage() > FormatStage::Compatible
     }
 }
 
@@ -57,7 +50,7 @@ pub(super) async fn check_bucket(
         return Ok(());
     }
     if config.is_new_bucket_finalized && gate.is_bucket_new().await {
-        return gate.advance_stage(FormatStage::Finalized).await;
+        return gate.advance_stage(FormatStage::Format6).await;
     }
     let check_log = async |log_id| match descriptors.read_descriptor(Class::Control, log_id).await {
         Ok(stored) if is_unsupported(&stored.descriptor) => refuse_running_host(descriptors, stored).await,
@@ -67,7 +60,7 @@ pub(super) async fn check_bucket(
 }
 
 fn is_unsupported(descriptor: &LogDescriptor) -> bool {
-    descriptor.state == LogState::Active && UNSUPPORTED_VERSIONS.contains(&descriptor.host_version.as_str())
+    descriptor.state == LogState::Active && !descriptor.features.contains(Features::READS_FORMAT_5)
 }
 
 /// The log of a host that has crashed is no obstacle: this release recovers it.
@@ -79,7 +72,7 @@ async fn refuse_running_host(descriptors: &DescriptorStore, stored: StoredDescri
     }
     let LogDescriptor { host_name, api_url, .. } = current.descriptor;
     Err(EngineError::Conflict(format!(
-        "host {host_name} ({api_url}) runs a release before 0.4.0, which cannot run beside this one: upgrade every host \
-         to 0.4.0 first, or stop them all"
+        "host {host_name} ({api_url}) runs a release before 0.5.0, which cannot run beside this one: upgrade every host \
+         to 0.5.0 first, or stop them all"
     )))
 }

@@ -35,7 +35,7 @@ pub(super) async fn start_server_pool(
     if pool.servers.is_empty() {
         return Ok(pool);
     }
-    gate.require_finalized("--log-server").await?;
+    gate.require_format_5("--log-server").await?;
     for server_index in 0..pool.servers.len() {
         supervisor.spawn_service("log server status", pool.clone().monitor_server(server_index));
     }

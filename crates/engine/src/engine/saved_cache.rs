@@ -12,7 +12,7 @@ use wakedisk_cache::StoreVersion;
 use wakedisk_format::{LogDescriptor, LogId};
 use wakedisk_store::Class;
 
-use crate::bucket::{DescriptorStore, FormatGate, FormatStage};
+use crate::bucket::{DescriptorStore, FormatGate};
 use crate::log::OwnLogs;
 use crate::packs::fetcher::Fetcher;
 
@@ -36,7 +36,7 @@ pub(super) async fn persist_cache(
     gate: Arc<FormatGate>,
     logs: Arc<OwnLogs>,
 ) {
-    let is_finalized = || gate.get_known_stage() == FormatStage::Finalized;
+    let is_finalized = || gate.has_format_5();
     restore_cache(&fetcher, &descriptors, is_finalized()).await;
     let mut saved_bytes = 0;
     loop {

@@ -96,7 +96,7 @@ impl Fsck {
     /// heads that it finds to `found_keys`.
     async fn select_dangling_pins(&self, pins: Vec<PinId>, found_keys: &Mutex<Vec<DiskKey>>) -> Vec<(PinId, Pin)> {
         // A host of release 0.4.0 may be about to create the head of a pending pin.
-        let are_pending_pins_reported = self.gate.is_finalized().await.unwrap_or(true);
+        let are_pending_pins_reported = self.gate.confirm_format_5().await.unwrap_or(true);
         let select_pin = |pin: PinId| async move {
             let (body, _) = PinStore { store: &self.store, requester: REQUESTER }.read_pin(pin).await.ok()??;
             let key = body.get_fork_key()?;

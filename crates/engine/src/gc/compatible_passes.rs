@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::jobs::acquire_permits;
 use super::requested_pass::{hash_disk_name, stream_heads};
 use super::{CONCURRENT_DISK_COUNT, Collector, GcContext, Scope, compute_hash};
-use crate::bucket::{FormatStage, ListedHead, MAX_ENTRIES_PER_BATCH, StoredDescriptor};
+use crate::bucket::{ListedHead, MAX_ENTRIES_PER_BATCH, StoredDescriptor};
 use crate::error::EngineError;
 use crate::pacing::gc_rate::GcPriority;
 
@@ -71,7 +71,7 @@ async fn list_other_collectors(collector: &Collector, own_log_id: LogId) -> Vec<
 impl Collector {
     /// Returns whether every host enqueues the work that it leaves.
     pub(super) fn is_queue_complete(&self) -> bool {
-        self.gate.get_known_stage() == FormatStage::Finalized
+        self.gate.has_format_5()
     }
 
     /// Lets the passes skip a version of a head that has no work, or whose work is in the queue.

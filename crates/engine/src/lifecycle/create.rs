@@ -12,7 +12,7 @@ use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MA
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
-use crate::bucket::{DescriptorStore, FormatGate, HeadStore, StoredHead, describe_lost_head};
+use crate::bucket::{FormatGate, HeadStore, StoredHead, describe_lost_head};
 use crate::config::EngineConfig;
 use crate::disk::DiskInfo;
 use crate::error::{EngineError, Result};
@@ -82,7 +82,6 @@ pub(crate) struct HeadCreator {
     gate: Arc<FormatGate>,
     keys: Arc<KeyProvider>,
     heads: Arc<HeadStore>,
-    descriptors: Arc<DescriptorStore>,
     collector: Arc<Collector>,
     /// Keeps this host's creations, forks and undeletes of one name from cancelling one another. Taken before a disk's name lock.
     pub(super) reservation_locks: NameLocks,
@@ -95,10 +94,9 @@ impl HeadCreator {
         gate: Arc<FormatGate>,
         keys: Arc<KeyProvider>,
         heads: Arc<HeadStore>,
-        descriptors: Arc<DescriptorStore>,
         collector: Arc<Collector>,
     ) -> Self {
-        Self { config, environment, gate, keys, heads, descriptors, collector, reservation_locks: NameLocks::default() }
+        Self { config, environment, gate, keys, heads, collector, reservation_locks: NameLocks::default() }
     }
 
     /// Returns the tenant of a new disk for which `name` was requested. `parent` is `Some` for a fork, and has the tenant
@@ -110,7 +108,7 @@ impl HeadCreator {
     ) -> Result<Option<DiskTenant>> {
         match (name, parent.flatten()) {
             (Some(name), _) => {
-                self.gate.require_finalized("a disk with a tenant").await?;
+                self.gate.require_format_5("a disk with a tenant").await?;
                 Box::pin(self.keys.resolve_tenant(name, parent)).await.map(Some)
             }
             (None, Some(parent)) => Box::pin(self.keys.inherit_tenant(parent)).await.map(Some),
@@ -187,7 +185,7 @@ impl HeadCreator {
         head: Head,
     ) -> Result<Option<Reservation<'a>>> {
         // Release 0.5.0 takes a reservation at the key of a lost head for that head, and frees the lost disk's records.
-        if self.descriptors.has_log_of_previous_release() {
+        if !self.gate.has_format_6() {
             return Ok(None);
         }
         let (requester, disk_id) = (Class::Control.into(), head.id);

@@ -1,4 +1,4 @@
-//! Moves a bucket that hosts of 0.4.0 have used to format 5. Every step can be repeated, so an interrupted
+//! Moves a bucket that earlier releases have used to format 6. Every step can be repeated, so an interrupted
 //! finalization is resumed by the next one.
 
 use std::collections::BTreeSet;
@@ -46,36 +46,43 @@ pub(crate) struct Finalizer<'a> {
 impl<'a> Finalizer<'a> {
     pub async fn finalize_bucket(&self) -> Result<()> {
         let gate = &self.manager.gate;
-        if gate.read_stage().await? == FormatStage::Finalized {
+        let stage = gate.read_stage().await?;
+        if stage == FormatStage::Format6 {
             self.report.lock().was_finalized = true;
             return Ok(());
         }
         self.check_hosts().await?;
         self.check_guests().await?;
         self.check_hosts().await?;
-        gate.advance_stage(FormatStage::Finalizing).await?;
-        // A starting host reads the stage again after it has opened its log, so it is either awaited here or informed.
-        self.wait_for_hosts().await?;
-        self.run_migrations().await?;
+        if stage < FormatStage::Format5 {
+            self.begin_stage(FormatStage::FinalizingFormat5, Features::WRITES_FORMAT_5).await?;
+            self.run_migrations().await?;
+            self.check_hosts().await?;
+            gate.advance_stage(FormatStage::Format5).await?;
+        }
+        self.begin_stage(FormatStage::FinalizingFormat6, Features::WRITES_FORMAT_6).await?;
         self.check_hosts().await?;
-        gate.advance_stage(FormatStage::Finalized).await
+        gate.advance_stage(FormatStage::Format6).await
     }
 
-    /// Calls `visit_disk` with each head that is not a final tombstone, and `begin_page` with their count in each page.
-    async fn scan_heads(
-        &self,
-        begin_page: impl Fn(usize) + Sync,
-        visit_disk: &(impl Fn(AuditedKey) -> BoxFuture<'a, Result<()>> + Sync),
-    ) -> Result<()> {
+    /// A starting host reads the stage again after it has opened its log, so it is either awaited here or informed.
+    async fn begin_stage(&self, stage: FormatStage, feature: Features) -> Result<()> {
+        self.manager.gate.advance_stage(stage).await?;
+        self.wait_for_hosts(feature).await
+    }
+
+    /// Calls `visit_disk` with each head that is not a final tombstone. The report counts those of this scan.
+    async fn scan_heads(&self, visit_disk: &(impl Fn(AuditedKey) -> BoxFuture<'a, Result<()>> + Sync)) -> Result<()> {
+        *self.report.lock() = FinalizeReport::default();
         let permits = &Semaphore::new(CONCURRENT_HEAD_COUNT);
         let visit_row = async |row| {
             let _permit = permits.acquire().await;
-            visit_disk(row).await
+            visit_disk(row).await.inspect(|()| self.report.lock().examined_disk_count += 1)
         };
         let visit_page = async |range: KeyRange| {
             let (mut rows, page) = self.manager.index.list_audit_page(REQUESTER, &range, true).await;
             rows.retain(AuditedKey::needs_read);
-            begin_page(rows.len());
+            self.report.lock().disk_count += rows.len() as u64;
             try_join_all(rows.into_iter().map(&visit_row)).await?;
             // These calls run one at a time, so one for each disk would limit the migration to a disk per round trip.
             self.manager.heads.gc_queue.store_deferred_entries().await;
@@ -86,11 +93,10 @@ impl<'a> Finalizer<'a> {
 
     /// Rule `MigrateBeforeUse`.
     async fn run_migrations(self) -> Result<()> {
-        let count_disks = |disk_count| self.report.lock().disk_count += disk_count as u64;
-        self.scan_heads(count_disks, &|row| async move { self.migrate_disk(&row).await }.boxed()).await
+        self.scan_heads(&|row| async move { self.migrate_disk(&row).await }.boxed()).await
     }
 
-    /// Fails if a guest may be waiting for a host that cannot read format 5. A recovered log does not show that its host
+    /// Fails if a guest may be waiting for a host that cannot read format 6. A recovered log does not show that its host
     /// is gone: it may be paused or restarting.
     async fn check_guests(self) -> Result<()> {
         let disks = Arc::new(Mutex::new(BTreeSet::new()));
@@ -104,32 +110,36 @@ impl<'a> Finalizer<'a> {
             };
             check.boxed()
         };
-        self.scan_heads(drop, &check_disk).await?;
+        self.scan_heads(&check_disk).await?;
         let disks = disks.lock();
         if disks.is_empty() {
             return Ok(());
         }
         Err(EngineError::Conflict(format!(
-            "the guests of {} disks may be waiting for hosts that cannot read format 5, and would be ended: {}. Upgrade \
+            "the guests of {} disks may be waiting for hosts that cannot read format 6, and would be ended: {}. Upgrade \
              those hosts. If they are gone for good, run `wakedisk sleep NAME --discard-unflushed` for each disk",
             disks.len(),
             Vec::from_iter(disks.iter().take(MAX_NAMED_DISK_COUNT).cloned()).join(", ")
         )))
     }
 
-    /// Returns the host on which the disk's guest may still run, if that host cannot read format 5.
+    /// Returns the host on which the disk's guest may still run, if that host cannot read format 6.
     async fn find_excluded_holder(&self, key: &DiskKey) -> Result<Option<String>> {
         let manager = self.manager;
         let head = match read_until_confirmed(|| manager.heads.read_existing_head(REQUESTER, key), Result::is_ok).await
         {
-            Ok(stored) if stored.head.state == DiskState::Live && !stored.is_format_5 => stored.head,
-            Ok(_) | Err(EngineError::Damaged(_)) => return Ok(None),
+            Ok(stored) if stored.head.state == DiskState::Live => stored.head,
+            Ok(_) => return Ok(None),
+            Err(EngineError::Damaged(_)) => {
+                self.report.lock().damaged_disk_count += 1;
+                return Ok(None);
+            }
             Err(error) => return Err(error),
         };
         let interrupted_holder = find_interrupted_attachment(&head).map(|last| last.holder);
         let Some(holder) = head.suspended_by.or(interrupted_holder) else { return Ok(None) };
         let is_compatible = match manager.descriptors.read_descriptor(REQUESTER.class, holder.log_id).await {
-            Ok(log) => log.descriptor.features.contains(Features::READS_FORMAT_5),
+            Ok(log) => log.descriptor.features.contains(Features::READS_FORMAT_6),
             Err(EngineError::Damaged(_)) => false,
             Err(error) => return Err(error),
         };
@@ -153,7 +163,6 @@ impl<'a> Finalizer<'a> {
         }
         // Hosts of 0.4.0 have enqueued nothing, and the passes that found their work end with the finalization.
         manager.heads.gc_queue.defer_entry(GcEntry::from_key(key), Duration::ZERO);
-        self.report.lock().examined_disk_count += 1;
         Ok(())
     }
 
@@ -180,32 +189,32 @@ impl<'a> Finalizer<'a> {
         Ok(logs.into_iter().flatten().filter(|log| !log.is_recovered()).map(|log| log.descriptor).collect())
     }
 
-    /// Fails if a host that cannot read format 5 may be running.
+    /// Fails if a host that cannot read format 6 may be running.
     async fn check_hosts(&self) -> Result<()> {
         let mut logs = self.list_open_logs().await?;
-        logs.retain(|log| !log.features.contains(Features::READS_FORMAT_5));
+        logs.retain(|log| !log.features.contains(Features::READS_FORMAT_6));
         if logs.is_empty() {
             return Ok(());
         }
         Err(EngineError::Conflict(format!(
-            "these hosts cannot read format 5: {}. Upgrade or stop them, and repeat the command. A host that has crashed \
+            "these hosts cannot read format 6: {}. Upgrade or stop them, and repeat the command. A host that has crashed \
              counts until it has been taken over",
             describe_hosts(&logs)
         )))
     }
 
-    /// Waits until every host writes format 5.
-    async fn wait_for_hosts(&self) -> Result<()> {
+    /// Waits until every host publishes `feature`.
+    async fn wait_for_hosts(&self, feature: Features) -> Result<()> {
         let started_at = tokio::time::Instant::now();
         loop {
             let mut logs = self.list_open_logs().await?;
-            logs.retain(|log| log.state == LogState::Active && !log.features.contains(Features::WRITES_FORMAT_5));
+            logs.retain(|log| log.state == LogState::Active && !log.features.contains(feature));
             if logs.is_empty() {
                 return Ok(());
             }
             if started_at.elapsed() > HOST_TIMEOUT {
                 return Err(EngineError::Conflict(format!(
-                    "these hosts have not begun to write format 5 within {HOST_TIMEOUT:?}: {}. Repair or stop them, and \
+                    "these hosts have not begun to write the new format within {HOST_TIMEOUT:?}: {}. Repair or stop them, and \
                      repeat the command",
                     describe_hosts(&logs)
                 )));

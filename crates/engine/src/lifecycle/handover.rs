@@ -35,8 +35,6 @@ impl ReceivingLog {
 pub struct HandoverTarget {
     holder: Holder,
     next_number: Arc<AtomicU64>,
-    /// False for a process of release 0.4.0.
-    pub has_journals: bool,
     _entries: Arc<[HolderEntryGuard]>,
 }
 
@@ -99,7 +97,7 @@ impl DiskManager {
         for entry in entries.iter() {
             entry.wait_until_written().await;
         }
-        Ok(HandoverTarget { holder, next_number: Arc::new(first_number.into()), has_journals: true, _entries: entries })
+        Ok(HandoverTarget { holder, next_number: Arc::new(first_number.into()), _entries: entries })
     }
 
     /// Waits for the checkpoints of `disk` that are running or queued, which would delay [`Self::hand_over_disk`].
@@ -117,10 +115,6 @@ impl DiskManager {
             let _entry = manager.heads.index_writer.prepare_handover_entry(&holder, &name);
             let (log_id, attachment) =
                 (holder.log_id, Attachment { id: disk.attachment_id(), ..manager.generate_attachment() });
-            // Rule `AbandonJournalBeforeRollback`: the journal would lack the writes that such a successor completes.
-            if !target.has_journals {
-                disk.abandon_journal();
-            }
             let has_journal = disk.record_handover(attachment.wake_nonce);
             let transition =
                 move |head: &mut Head| protocol::head::hand_over_disk(head, holder.clone(), attachment.wake_nonce);

@@ -56,27 +56,16 @@ impl HolderSweep {
         entry.log_id == log_id && self.disks.get(&entry.disk_name).is_some()
     }
 
-    /// Does not wait once a host has started that does not read batches.
     async fn expand_own_batches(&self, kept_entries: &Mutex<Vec<RetiredEntry>>) {
         let writer = &self.heads.index_writer;
-        let may_wait = || self.descriptors.confirm_holder_batches_are_read(Class::Control, RETIREMENT_INTERVAL / 2);
-        let admit_write = || async {
-            if !may_wait().await {
-                return Class::Control;
-            }
-            sleep(Duration::from_secs(1) * EXPANSION_BUDGET_DIVISOR / self.put_budget.max(1).saturating_as()).await;
-            Class::Gc
-        };
+        let admit_write =
+            || sleep(Duration::from_secs(1) * EXPANSION_BUDGET_DIVISOR / self.put_budget.max(1).saturating_as());
         loop {
             sleep(RETIREMENT_INTERVAL).await;
             while writer.has_holder_batches() {
-                let (min_age, max_count) = if may_wait().await {
-                    (EXPANSION_DELAY, BATCHES_PER_EXPANSION)
-                } else {
-                    (Duration::ZERO, usize::MAX)
-                };
                 let log_id = self.logs.wait_for_active().await.id;
-                let batches = writer.take_due_batches(min_age, max_count, |entry| self.is_open(entry, log_id));
+                let batches = writer
+                    .take_due_batches(EXPANSION_DELAY, BATCHES_PER_EXPANSION, |entry| self.is_open(entry, log_id));
                 if batches.is_empty() {
                     break;
                 }

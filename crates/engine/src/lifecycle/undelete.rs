@@ -291,7 +291,7 @@ impl Undelete {
     /// Moves `source` to the next incarnation of `new_name`, whose newest head was `previous` before the search for `source`.
     async fn move_head(&self, source: &StoredHead, previous: Option<&StoredHead>) -> Result<Move> {
         let (manager, heads, requester) = (&self.manager, &self.manager.heads, Class::Control.into());
-        let is_finalized = manager.gate.is_finalized().await?;
+        let is_finalized = manager.gate.confirm_format_5().await?;
         // Rule `ReadSourceBeforeDestination`: a reservation is created only if its key is absent, but a claim must read it.
         let newest = match is_finalized && previous.is_none_or(|stored| stored.head.state.is_name_free()) {
             true => previous.cloned(),

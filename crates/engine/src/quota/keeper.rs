@@ -140,7 +140,7 @@ impl Keeper {
     }
 
     pub async fn acquire_permit(self: &Arc<Self>, amount: QuotaAmount) -> Result<Permit> {
-        self.services.gate.require_finalized("a quota on disks or their size").await?;
+        self.services.gate.require_format_5("a quota on disks or their size").await?;
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();

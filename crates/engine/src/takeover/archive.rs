@@ -86,7 +86,7 @@ pub(super) async fn archive_disks(
     }
     // A host of format 4 would repair from the log stores, and report the deleted slots as damage.
     if !descriptor.features.contains(Features::WRITES_FORMAT_5)
-        && !repacker.recoverer.gate.is_finalized().await.unwrap_or(false)
+        && !repacker.recoverer.gate.confirm_format_5().await.unwrap_or(false)
     {
         return LogArchive::default();
     }

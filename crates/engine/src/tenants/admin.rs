@@ -90,7 +90,7 @@ impl TenantAdmin {
         source_id: Option<KeyId>,
     ) -> Result<(TenantInfo, bool)> {
         let (stores, key) = (self.keys.get_stores()?, format_tenant_key(name));
-        self.gate.require_finalized("a tenant").await?;
+        self.gate.require_format_5("a tenant").await?;
         let master = stores.authorize_command(Effect::AddsKey).await?;
         // The pending marker precedes the record, so that a rewrap or a move finds it, and can make the creation start again.
         let begin_creation = |old: Option<TenantMarker>| async move {

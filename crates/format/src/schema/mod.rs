@@ -8,8 +8,7 @@ use prost::Message;
 
 use crate::{
     AttachmentId, BucketFormat, BucketId, ClusterId, ClusterIdentity, CordonState, DiskId, DiskKey, DiskName, Features,
-    FormatError, HeadEntry, HolderBatch, Location, LogId, LogMarker, Marker, PackId, PackPosition, SnapshotId,
-    StreamIncarnation,
+    FormatError, HeadEntry, HolderBatch, Location, LogId, Marker, PackId, PackPosition, SnapshotId, StreamIncarnation,
 };
 
 /// Defines `$message` with the fields of `$name`, and converts each through [`Wire`].
@@ -148,10 +147,6 @@ impl Wire<EmptyMessage> for Marker {
     }
 }
 
-define_message!(LogMarker => LogMarkerMessage {
-    #[prost(bool, tag = "1")] reads_holder_batches: bool,
-});
-
 define_message!(HolderBatch => HolderBatchMessage {
     #[prost(string, repeated, tag = "1")] disk_names: Vec<String>,
 });
@@ -169,6 +164,7 @@ define_message!(CordonState => CordonStateMessage {
 
 define_message!(BucketFormat => BucketFormatMessage {
     #[prost(bool, tag = "1")] is_finalized: bool,
+    #[prost(bool, tag = "2")] is_format_6: bool,
 });
 
 define_message!(ClusterIdentity => ClusterIdentityMessage {

@@ -28,7 +28,6 @@ pub struct MovedDisk {
     pub head: MovedHead,
     pub options: SocketOptions,
     pub limits: Limits,
-    /// `None` from release 0.4.0.
     pub io_totals: Option<IoTotals>,
     #[serde(default)]
     pub client: ClientState,
@@ -51,12 +50,8 @@ pub async fn hand_over_export(
     target: HandoverTarget,
 ) -> HostResult<MovedDisk> {
     let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
-    let has_journals = target.has_journals;
     let head = exports.engine.hand_over_disk(export.disk().name(), target).await;
     exports.remove_export(export);
-    if !has_journals {
-        exports.remove_journal(export.disk().attachment_id()).await;
-    }
     let (options, io_totals) = (export.options, Some(export.device.get_totals()));
     Ok(MovedDisk {
         head: head?,

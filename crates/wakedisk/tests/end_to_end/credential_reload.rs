@@ -62,7 +62,7 @@ async fn running_hosts_use_new_tokens_and_certificates() {
 }
 
 /// Returns `wakedisk ARGS` with the environment of `template`, from [`build_host_command`].
-fn build_sibling_command(template: &Command, binary: &Path, args: &[&str]) -> Command {
+pub fn build_sibling_command(template: &Command, binary: &Path, args: &[&str]) -> Command {
     let mut command = Command::new(binary);
     command.args(args).env_clear();
     command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
@@ -78,10 +78,10 @@ struct ConfiguredHost {
 
 impl ConfiguredHost {
     /// `files` has pairs of a variable and a file in the cluster's directory.
-    async fn start(fixture: &Fixture, binary: &Path, files: &[(&str, &str)]) -> Self {
+    async fn start(fixture: &Fixture, files: &[(&str, &str)]) -> Self {
         let (directory, mut template) = (fixture.cluster.directory(), build_host_command(fixture, "host"));
         template.envs(files.iter().map(|(variable, name)| (variable, directory.join(name))));
-        let command = build_sibling_command(&template, binary, &["host"]);
+        let command = build_sibling_command(&template, Path::new(BINARY), &["host"]);
         let (process, url) = start_host(command, &directory.join("host.log")).await;
         Self { template, process, url }
     }
@@ -112,7 +112,7 @@ async fn start_reload_and_upgrade_refuse_every_proper_prefix_of_a_token_file() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let path = fixture.cluster.directory().join("tokens");
     replace_file(&path, &format_token_file(&[("old", "host")]));
-    let host = ConfiguredHost::start(&fixture, Path::new(BINARY), &[("WAKEDISK_TOKEN_FILE", "tokens")]).await;
+    let host = ConfiguredHost::start(&fixture, &[("WAKEDISK_TOKEN_FILE", "tokens")]).await;
     let [old_client, new_client] = ["old", "new"].map(|token| Client::new(&host.url, token).unwrap());
     let text = r#"[{"name":"a","token":"new","scope":"host"},{"name":"b","token":"c","scope":"prefix=ab"}]"#;
     for length in 1..text.len() {
@@ -133,37 +133,28 @@ async fn start_reload_and_upgrade_refuse_every_proper_prefix_of_a_token_file() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn conversion_lets_a_host_of_the_previous_release_be_upgraded_without_an_outage() {
-    let previous_binary = wakedisk_dev_cluster::build_release("0.4.0").unwrap();
+async fn conversion_keeps_the_scopes_of_a_token_file_with_lines() {
     let fixture = Fixture::start(StoreKind::DevStore, 0).await;
     let path = fixture.cluster.directory().join("tokens");
     replace_file(&path, "tenant prefix=agent- # team A\nsecret");
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-    let (original, files) = (fs::read(&path).unwrap(), [("WAKEDISK_TOKEN_FILE", "tokens")]);
-    let host = ConfiguredHost::start(&fixture, &previous_binary, &files).await;
-    let tenant = Client::new(&host.url, "tenant").unwrap();
-    tenant.create_disk("agent-1", DISK_SIZE).await.unwrap();
-    let attachment = tenant.wake_disk("agent-1", &Default::default()).await.unwrap();
-    let guest = wakedisk_nbd::Client::connect(&attachment.uri).await.unwrap();
-    let assert_served = async || {
-        guest.write(0, vec![1; 4096].into()).await.and(guest.flush().await).unwrap();
-        assert_eq!(tenant.list_all_disks().await.unwrap().len(), 1);
-        assert_eq!(tenant.create_disk("other", DISK_SIZE).await.unwrap_err().kind, ErrorKind::Forbidden);
-    };
-    host.assert_refused("wakedisk config convert");
-    assert_served().await;
+    let (original, mut template) = (fs::read(&path).unwrap(), build_host_command(&fixture, "host"));
+    template.env("WAKEDISK_TOKEN_FILE", &path);
+    let build_command = |args: &[&str]| build_sibling_command(&template, Path::new(BINARY), args);
+    for args in [&["host"][..], &["config", "check"]] {
+        assert_fails_with(&mut build_command(args), "wakedisk config convert");
+    }
 
     for expected in ["Converted", "needs no conversion"] {
-        let output = read_stdout(host.build_command(&["config", "convert"]).arg(&path));
+        let output = read_stdout(build_command(&["config", "convert"]).arg(&path));
         assert!(output.contains(expected) && output.contains("agent-1") && !output.contains("secret"), "{output}");
     }
     assert_eq!(fs::read(path.with_extension("old")).unwrap(), original);
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o640);
-    wait_until("the refusal of the reload", async || tenant.get_host().await.unwrap().error.is_some()).await;
-    assert_served().await;
-    let _successor = host.replace_process(&fixture).await;
-    assert_served().await;
-    assert_eq!(tenant.get_host().await.unwrap().error, None);
+    let host = ConfiguredHost::start(&fixture, &[("WAKEDISK_TOKEN_FILE", "tokens")]).await;
+    let tenant = Client::new(&host.url, "tenant").unwrap();
+    tenant.create_disk("agent-1", DISK_SIZE).await.unwrap();
+    assert_eq!(tenant.create_disk("other", DISK_SIZE).await.unwrap_err().kind, ErrorKind::Forbidden);
 }
 
 fn build_authority_parameters(name: &str) -> CertificateParams {
@@ -201,7 +192,7 @@ async fn start_reload_and_upgrade_refuse_a_wrong_authority_inside_and_outside_th
         let (directory, issuer) = (fixture.cluster.directory(), create_issuer());
         replace_file(&directory.join("certificate"), &create_chain(&issuer, "127.0.0.1", years));
         replace_file(&directory.join("authority"), &issuer.pem());
-        let host = ConfiguredHost::start(&fixture, Path::new(BINARY), &TLS_FILES).await;
+        let host = ConfiguredHost::start(&fixture, &TLS_FILES).await;
         if years != [VALID; 2] {
             assert!(host.process.read_log_tail().contains("other hosts would refuse --tls-cert"));
             assert_fails_with(&mut host.build_command(&["upgrade"]), "verification time");
@@ -228,7 +219,7 @@ async fn start_and_upgrade_refuse_incomplete_tls_files() {
         replace_file(&directory.join("authority"), authority);
     };
     write_files(&chain, &bundle);
-    let host = ConfiguredHost::start(&fixture, Path::new(BINARY), &TLS_FILES).await;
+    let host = ConfiguredHost::start(&fixture, &TLS_FILES).await;
     assert_fails_with(host.build_command(&["host"]).env_remove("WAKEDISK_TLS_CA"), "need --tls-ca");
     for (certificate, authority, expected) in [
         (&create_valid_chain("other.invalid")[..], &bundle[..], "not valid for name"),
@@ -246,7 +237,7 @@ async fn host_without_authorities_trusts_no_peer() {
     let (directory, issuer) = (fixture.cluster.directory(), create_issuer());
     replace_file(&directory.join("certificate"), &create_chain(&issuer, "127.0.0.1", [[2000, 4000]; 2]));
     replace_file(&directory.join("authority"), &issuer.pem());
-    let _tls_host = ConfiguredHost::start(&fixture, Path::new(BINARY), &TLS_FILES).await;
+    let _tls_host = ConfiguredHost::start(&fixture, &TLS_FILES).await;
     let mut command = build_host_command(&fixture, "plain");
     command.env("SSL_CERT_FILE", directory.join("authority"));
     let (_process, url) = start_host(command, &directory.join("plain.log")).await;

@@ -2,37 +2,40 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use futures::future::join_all;
 use tempfile::TempDir;
 use wakedisk_api::{
-    ApiError, Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, HostState, SleepQuery, WakeRequest,
+    Client, DiskState, ErrorKind, FsckRequest, GcReport, GcRequest, HostState, SleepQuery, WakeRequest,
 };
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
-use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, StoreConfig, build_release};
+use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, Process, StoreConfig, build_release};
 use wakedisk_dev_store::Settings;
 
+use crate::configuration::{build_host_command, start_host};
+use crate::credential_reload::build_sibling_command;
 use crate::fixture::*;
 
 const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
 
 const PREVIOUS_VERSION: &str = "0.5.0";
-/// The last release that cannot use a finalized bucket.
-const UNFINALIZED_VERSION: &str = "0.4.0";
-/// How the previous release refuses an object of a finalized bucket.
-const REFUSAL: &str = "it has format version 5, and this release reads up to version 3";
+/// Its hosts cannot run beside this release, and its buckets have no indexes.
+const UNSUPPORTED_VERSION: &str = "0.4.0";
 
-/// Runs each function `$name` on a new cluster that begins with the release `$version`.
+/// Runs each function `$name` on a new cluster whose bucket the release `$version` has created.
 macro_rules! define_tests {
-    ($module:ident, $version:ident, $log_store_count:literal, $log_server_count:literal, [$($name:ident),*]) => {
+    ($module:ident, $version:ident, $log_store_count:literal, $log_server_count:literal) => {
         define_tests!(@module $module, $version, $log_store_count, $log_server_count,
             rolling_upgrade_under_load_survives_a_crash_of_each_release,
             upgrade_in_place_under_load_keeps_every_guest,
             forced_wake_keeps_the_other_guests_of_the_previous_release,
             paused_host_of_the_previous_release_cannot_flush_after_its_recovery,
-            previous_release_recovers_a_host_of_this_one
-            $(, $name)*
+            previous_release_recovers_a_host_of_this_one,
+            previous_release_cannot_start_on_a_finalized_bucket,
+            rollback_in_place_works_only_before_the_finalization,
+            finalization_waits_for_the_guests_of_a_paused_host
         );
     };
     (@module $module:ident, $version:ident, $log_store_count:literal, $log_server_count:literal, $($name:ident),*) => {
@@ -42,33 +45,21 @@ macro_rules! define_tests {
                 let configure = |config: &mut super::ClusterConfig| {
                     (config.log_store_count, config.log_servers.count) = ($log_store_count, $log_server_count);
                 };
-                super::$name(super::MixedCluster::start(super::$version, configure).await).await;
+                let cluster = super::MixedCluster::start(configure).await;
+                if super::$version == super::UNSUPPORTED_VERSION {
+                    let (process, _) = cluster.start_unsupported_host("first").await;
+                    assert!(process.terminate(super::TIMEOUT).await.unwrap().success());
+                }
+                super::$name(cluster).await;
             }
         )*}
     };
 }
 
-define_tests!(main_bucket, PREVIOUS_VERSION, 0, 0, []);
-define_tests!(log_stores, PREVIOUS_VERSION, 3, 0, []);
-define_tests!(log_servers, PREVIOUS_VERSION, 0, 3, []);
-define_tests!(
-    unfinalized_main_bucket,
-    UNFINALIZED_VERSION,
-    0,
-    0,
-    [
-        previous_release_cannot_use_a_finalized_bucket,
-        rollback_in_place_works_only_before_the_finalization,
-        finalization_waits_for_the_guests_of_a_paused_host
-    ]
-);
-define_tests!(
-    unfinalized_log_stores,
-    UNFINALIZED_VERSION,
-    3,
-    0,
-    [previous_release_cannot_use_a_finalized_bucket, rollback_in_place_works_only_before_the_finalization]
-);
+define_tests!(main_bucket, PREVIOUS_VERSION, 0, 0);
+define_tests!(log_stores, PREVIOUS_VERSION, 3, 0);
+define_tests!(log_servers, PREVIOUS_VERSION, 0, 3);
+define_tests!(unfinalized_main_bucket, UNSUPPORTED_VERSION, 0, 0);
 
 #[derive(Clone, Copy)]
 enum Release {
@@ -78,17 +69,16 @@ enum Release {
 
 struct MixedCluster {
     fixture: Fixture,
-    previous_version: &'static str,
     previous_binary: PathBuf,
     /// Holds the symbolic link through which every host is started.
     link_directory: TempDir,
 }
 
 impl MixedCluster {
-    /// Starts a store, and any log servers with `previous_version`, but no host.
-    async fn start(previous_version: &'static str, configure: impl FnOnce(&mut ClusterConfig)) -> Self {
+    /// Starts a store, and any log servers of the previous release, but no host.
+    async fn start(configure: impl FnOnce(&mut ClusterConfig)) -> Self {
         let (previous_binary, link_directory) =
-            (build_release(previous_version).unwrap(), tempfile::tempdir().unwrap());
+            (build_release(PREVIOUS_VERSION).unwrap(), tempfile::tempdir().unwrap());
         let mut config = ClusterConfig {
             host_binary: link_directory.path().join("wakedisk"),
             host_count: 0,
@@ -101,12 +91,19 @@ impl MixedCluster {
         configure(&mut config);
         std::os::unix::fs::symlink(&previous_binary, &config.host_binary).unwrap();
         let fixture = Fixture::from_cluster(Cluster::start(config).await.unwrap());
-        Self { fixture, previous_version, previous_binary, link_directory }
+        Self { fixture, previous_binary, link_directory }
     }
 
-    /// A bucket that the previous release has created is finalized from its start.
-    fn needs_finalization(&self) -> bool {
-        self.previous_version == UNFINALIZED_VERSION
+    /// Returns the command for a host that is not among those of the fixture.
+    fn build_extra_host_command(&self, name: &str, binary: &Path) -> Command {
+        build_sibling_command(&build_host_command(&self.fixture, name), binary, &["host"])
+    }
+
+    async fn start_unsupported_host(&self, name: &str) -> (Process, Client) {
+        let command = self.build_extra_host_command(name, &build_release(UNSUPPORTED_VERSION).unwrap());
+        let (process, url) =
+            start_host(command, &self.fixture.cluster.directory().join(name).with_extension("log")).await;
+        (process, Client::new(&url, self.fixture.cluster.token()).unwrap())
     }
 
     fn install_release(&self, release: Release) {
@@ -130,11 +127,14 @@ impl MixedCluster {
         self.fixture.get_host(host_index).upgrade().await.unwrap();
     }
 
-    /// Asserts that the host refuses a successor of the previous release, with an error that contains `expected`.
-    async fn assert_rollback_is_refused(&self, host_index: usize, expected: &str) {
-        let directory = self.fixture.get_host(host_index).get_socket_directory();
-        let error = wakedisk_host::request_upgrade(&directory, self.previous_binary.clone()).await.unwrap_err();
-        assert!(format!("{error:#}").contains(expected), "{error:#}");
+    /// Asserts that the host refuses a successor of `version`.
+    async fn assert_rollback_is_refused(&self, host_index: usize, version: &str, expected_log_text: &str) {
+        let host = self.fixture.get_host(host_index);
+        wakedisk_host::request_upgrade(&host.get_socket_directory(), build_release(version).unwrap())
+            .await
+            .unwrap_err();
+        let log = host.get_process().read_log_tail();
+        assert!(log.contains(expected_log_text), "{log}");
     }
 
     fn get_client(&self, host_index: usize) -> Client {
@@ -190,9 +190,7 @@ impl MixedCluster {
 
     async fn assert_bucket_is_intact(&self, host_index: usize) {
         assert_eq!(self.collect_garbage(host_index).await.errors, [""; 0]);
-        // 0.4.0 always lists all names, and refuses the field.
-        let all_names = self.get_client(host_index).get_host().await.unwrap().version == env!("CARGO_PKG_VERSION");
-        let request = FsckRequest { verify_data: true, all_names, ..FsckRequest::default() };
+        let request = FsckRequest { verify_data: true, all_names: true, ..FsckRequest::default() };
         assert_eq!(self.get_client(host_index).check_disks(&request, drop).await.unwrap().problems, [""; 0]);
     }
 }
@@ -209,10 +207,10 @@ async fn finish_load(guests: &[Guest], load: Load) {
     collect_samples(guests, await_with_timeout("the end of the load", load.stop()).await).unwrap();
 }
 
-#[track_caller]
-fn assert_refused<T: std::fmt::Debug>(result: Result<T, ApiError>) {
-    let error = result.unwrap_err();
-    assert!(error.message.contains(REFUSAL), "{error}");
+/// Asserts that the host of `client` cannot take the disk `name`, because its holder's descriptor has `version`.
+async fn assert_takeover_is_refused(client: &Client, name: &str, version: u8) {
+    let error = client.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap_err();
+    assert!(error.message.contains(&format!("it has format version {version}")), "{error}");
 }
 
 /// The procedure in `docs/operation.md`, with a crash of a host of each release in the middle.
@@ -225,8 +223,8 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
     cluster.add_hosts(Release::Current, 2).await;
     let (current_guests, current_load) = cluster.start_guests(crashed_current).await;
     let mixed_hosts = [
-        (upgraded, cluster.previous_version, HostState::Healthy),
-        (crashed_previous, cluster.previous_version, HostState::Healthy),
+        (upgraded, PREVIOUS_VERSION, HostState::Healthy),
+        (crashed_previous, PREVIOUS_VERSION, HostState::Healthy),
         (crashed_current, CURRENT_VERSION, HostState::Healthy),
         (survivor, CURRENT_VERSION, HostState::Healthy),
     ];
@@ -258,14 +256,14 @@ async fn rolling_upgrade_under_load_survives_a_crash_of_each_release(cluster: Mi
 
     let final_hosts = [
         (upgraded, CURRENT_VERSION, HostState::Healthy),
-        (crashed_previous, cluster.previous_version, HostState::Dead),
+        (crashed_previous, PREVIOUS_VERSION, HostState::Dead),
         (crashed_current, CURRENT_VERSION, HostState::Dead),
         (survivor, CURRENT_VERSION, HostState::Healthy),
     ];
     wait_until("the end of the upgrade", async || cluster.has_host_list(survivor, &final_hosts).await).await;
     let load = start_load(&resumed_guests).await;
     let report = cluster.get_client(survivor).finalize_bucket(drop).await.unwrap();
-    assert_eq!(report.was_finalized, !cluster.needs_finalization());
+    assert!(!report.was_finalized);
     finish_load(&resumed_guests, load).await;
     cluster.assert_bucket_is_intact(survivor).await;
     fixture.take_over(&resumed_guests, survivor).await;
@@ -288,6 +286,9 @@ async fn paused_host_of_the_previous_release_cannot_flush_after_its_recovery(clu
     for guest in &guests {
         assert!(await_with_timeout("the previous holder's flush", guest.session.flush()).await.is_err());
     }
+    assert_takeover_is_refused(&cluster.get_client(0), &guests[0].disk.name, 6).await;
+    let hosts = [(0, PREVIOUS_VERSION, HostState::Incompatible), (1, CURRENT_VERSION, HostState::Healthy)];
+    wait_until("the listing of the excluded host", async || cluster.has_host_list(1, &hosts).await).await;
     new_guests.extend(cluster.verify_after_recovery(&guests[1..], 1).await);
     cluster.fixture.verify_disks(&new_guests).await;
     cluster.assert_bucket_is_intact(1).await;
@@ -342,14 +343,12 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
     let load = start_load(&guests).await;
     cluster.install_release(Release::Current);
     fixture.get_host(0).upgrade().await.unwrap();
-    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, cluster.previous_version, HostState::Healthy)];
+    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, PREVIOUS_VERSION, HostState::Healthy)];
     wait_until("the listing of the successor", async || cluster.has_host_list(0, &hosts).await).await;
     finish_load(&guests, load).await;
     fixture.verify_disks(&guests).await;
-    if cluster.needs_finalization() {
-        let error = cluster.get_client(0).finalize_bucket(drop).await.unwrap_err();
-        assert!(error.kind == ErrorKind::Conflict && error.message.contains("host-1"), "{error}");
-    }
+    let error = cluster.get_client(0).finalize_bucket(drop).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Conflict && error.message.contains("host-1"), "{error}");
     fixture.get_host(1).upgrade().await.unwrap();
     let load = start_load(&guests).await;
     cluster.get_client(0).finalize_bucket(drop).await.unwrap();
@@ -359,14 +358,14 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
     cluster.assert_bucket_is_intact(1).await;
 }
 
-async fn previous_release_cannot_use_a_finalized_bucket(cluster: MixedCluster) {
+async fn previous_release_cannot_start_on_a_finalized_bucket(cluster: MixedCluster) {
     let fixture = &cluster.fixture;
     cluster.add_hosts(Release::Previous, 1).await;
     let (client, parent) = (cluster.get_client(0), fixture.create_guest("parent", 0).await);
     write_and_flush(&parent, 0, 64).await;
     let expected_data = parent.session.device().read(0, 256 << 10).await.unwrap();
-    client.create_snapshot("parent", "base").await.unwrap();
     client.sleep_disk("parent").await.unwrap();
+    client.create_snapshot("parent", "base").await.unwrap();
     client.create_fork("fork", "parent", "base").await.unwrap();
     client.purge_disk("parent", None).await.unwrap();
     let (guests, load) = cluster.start_guests(0).await;
@@ -374,16 +373,7 @@ async fn previous_release_cannot_use_a_finalized_bucket(cluster: MixedCluster) {
     fixture.get_host(0).upgrade().await.unwrap();
     assert_eq!(cluster.get_client(0).finalize_bucket(drop).await.unwrap().damaged_disk_count, 0);
 
-    cluster.add_hosts(Release::Previous, 1).await;
-    let (previous, forced_wake) = (cluster.get_client(1), WakeRequest { force: true, ..WakeRequest::default() });
-    for name in ["fork", &guests[0].disk.name] {
-        assert_refused(previous.wake_disk(name, &forced_wake).await);
-        assert_refused(previous.purge_disk(name, None).await);
-        assert_refused(previous.create_disk(name, DISK_SIZE).await);
-    }
-    assert_eq!(cluster.collect_garbage(1).await.deleted_object_count, 0);
-    let hosts = [(0, CURRENT_VERSION, HostState::Healthy), (1, cluster.previous_version, HostState::Incompatible)];
-    wait_until("the listing of the excluded host", async || cluster.has_host_list(0, &hosts).await).await;
+    assert_fails_with(&mut cluster.build_extra_host_command("late", &cluster.previous_binary), "format version 6");
     finish_load(&guests, load).await;
     fixture.verify_disks(&guests).await;
     let fork = fixture.connect_guest("fork", 0, false).await;
@@ -398,17 +388,30 @@ async fn rollback_in_place_works_only_before_the_finalization(cluster: MixedClus
         cluster.replace_host(0, release).await;
     }
     cluster.get_client(0).finalize_bucket(drop).await.unwrap();
-    cluster.assert_rollback_is_refused(0, "finalized to format 5").await;
+    cluster.assert_rollback_is_refused(0, PREVIOUS_VERSION, "format version 6").await;
+    finish_load(&guests, load).await;
+    cluster.fixture.verify_disks(&guests).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unsupported_release_neither_precedes_nor_replaces_nor_takes_over_a_host() {
+    let cluster = MixedCluster::start(|_| {}).await;
+    let (process, _) = cluster.start_unsupported_host("first").await;
+    assert_fails_with(&mut cluster.build_extra_host_command("early", Path::new(BINARY)), "release before 0.5.0");
+    assert!(process.terminate(TIMEOUT).await.unwrap().success());
+
+    cluster.add_hosts(Release::Current, 1).await;
+    let (guests, load) = cluster.start_guests(0).await;
+    cluster.assert_rollback_is_refused(0, UNSUPPORTED_VERSION, "release before 0.5.0").await;
+    let (_process, client) = cluster.start_unsupported_host("late").await;
+    assert_takeover_is_refused(&client, &guests[0].disk.name, 5).await;
     finish_load(&guests, load).await;
     cluster.fixture.verify_disks(&guests).await;
 }
 
 mod privileged {
-    use std::os::unix::fs::FileExt;
-
     use wakedisk_api::{CreateRequest, Protocol};
     use wakedisk_bench::AwakeDisk;
-    use wakedisk_dev_store::{Fault, FaultKind};
 
     use super::*;
 
@@ -421,7 +424,7 @@ mod privileged {
             target_config = Some(ClusterConfig { host_count: 1, ..config.clone() });
             config.log_servers = LogServerConfig { count: 3, ..LogServerConfig::default() };
         };
-        let (cluster, mut guests) = (MixedCluster::start(PREVIOUS_VERSION, configure).await, Vec::new());
+        let (cluster, mut guests) = (MixedCluster::start(configure).await, Vec::new());
         cluster.add_hosts(Release::Previous, 2).await;
         let (fixture, client, mut target_config) = (&cluster.fixture, cluster.get_client(0), target_config.unwrap());
         target_config.host_args.push("--backup-interval=2s".to_owned());
@@ -459,47 +462,5 @@ mod privileged {
         run_target_command(&["backup", "verify"]);
         assert_eq!(run_target_command(&["backup", "restore", "--all"]).matches("restored disk-").count(), 3);
         Guest::disconnect_all(&guests).await;
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn rollback_in_place_is_refused_while_a_file_is_served() {
-        let cluster = MixedCluster::start(UNFINALIZED_VERSION, |_| {}).await;
-        cluster.add_hosts(Release::Previous, 1).await;
-        cluster.replace_host(0, Release::Current).await;
-        let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });
-        client.create_disk("disk", DISK_SIZE).await.unwrap();
-        let path = client.wake_disk("disk", &request).await.unwrap().file_path.unwrap();
-        let file = fs::File::options().write(true).open(path).unwrap();
-        cluster.assert_rollback_is_refused(0, "first sleep disk").await;
-        file.write_all_at(&[7; 4096], 0).unwrap();
-        drop(file);
-        client.sleep_disk("disk").await.unwrap();
-        cluster.replace_host(0, Release::Previous).await;
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn rollback_in_place_is_refused_if_a_file_is_woken_while_it_starts() {
-        let cluster = MixedCluster::start(UNFINALIZED_VERSION, |_| {}).await;
-        cluster.add_hosts(Release::Previous, 1).await;
-        cluster.replace_host(0, Release::Current).await;
-        let (client, request) = (cluster.get_client(0), WakeRequest { protocol: Protocol::File, ..Default::default() });
-        client.create_disk("disk", DISK_SIZE).await.unwrap();
-        let (control, process) = (cluster.fixture.get_store_control(), cluster.fixture.get_host(0).get_process());
-        // The successor checks the store after the running process has accepted it.
-        control.add_fault(&Fault::new(FaultKind::DropRequest).with_key_containing("probes/")).await.unwrap();
-        let open_file = async {
-            let is_preparing = async || {
-                let log = process.read_log_tail();
-                log.rfind("preparing a hand-over") > log.rfind("host is ready")
-            };
-            wait_until("the hand-over is prepared", is_preparing).await;
-            let path = client.wake_disk("disk", &request).await.unwrap().file_path.unwrap();
-            control.clear_faults().await.unwrap();
-            fs::File::options().write(true).open(path).unwrap()
-        };
-        let ((), file) = tokio::join!(cluster.assert_rollback_is_refused(0, "first sleep disk"), open_file);
-        file.write_all_at(&[7; 4096], 0).unwrap();
-        drop(file);
-        client.sleep_disk("disk").await.unwrap();
     }
 }

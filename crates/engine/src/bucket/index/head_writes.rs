@@ -9,7 +9,7 @@ use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Labels, TenantName};
 use wakedisk_store::Requester;
 
 use super::labels::{build_label_entries, get_label_entries};
-use crate::bucket::{FormatStage, IndexWriter, StoredHead};
+use crate::bucket::{IndexWriter, StoredHead};
 
 /// Returns the index that must have the entry of `head`. A reservation has none in the round trip after its creation.
 pub(super) fn get_required_index(head: &Head) -> Option<IndexKind> {
@@ -106,7 +106,7 @@ impl IndexWriter {
     pub async fn prepare_swap(&self, requester: Requester, current: &StoredHead, head: &Head) {
         let (key, previous) = (&current.key, &current.head);
         // A host of release 0.4.0 that starts after the finalization writes no entries.
-        let is_unindexed = !current.is_format_5 && self.gate.get_known_stage() == FormatStage::Finalized;
+        let is_unindexed = !current.is_format_5 && self.gate.has_format_5();
         if !head.state.is_name_free() {
             let is_commit = (previous.state, head.state) == (DiskState::Creating, DiskState::Live);
             let live_key = (is_unindexed || is_commit).then(|| IndexKind::Live.format_entry_key(key));

@@ -86,12 +86,12 @@ impl HeadIndex {
         Ok(batches.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
-    /// Each PUT waits for `admit_write`, which returns its class.
-    async fn write_entries<F: Future<Output = Class>>(&self, entries: Vec<HolderEntry>, admit_write: &impl Fn() -> F) {
-        let write_entry = |(entry, class): (HolderEntry, Class)| async move {
-            self.heads.index_writer.write_object(class.into(), &entry.format_key(), false).await;
+    /// Each PUT waits for `admit_write`.
+    async fn write_entries<F: Future<Output = ()>>(&self, entries: Vec<HolderEntry>, admit_write: &impl Fn() -> F) {
+        let write_entry = |entry: HolderEntry| async move {
+            self.heads.index_writer.write_object(Class::Gc.into(), &entry.format_key(), false).await;
         };
-        let admitted = stream::iter(entries).then(|entry| admit_write().map(|class| (entry, class)));
+        let admitted = stream::iter(entries).then(|entry| admit_write().map(|()| entry));
         admitted.for_each_concurrent(CONCURRENT_REQUEST_COUNT, write_entry).await;
     }
 
@@ -102,8 +102,8 @@ impl HeadIndex {
     }
 
     /// Replaces `batches` of this process by the entries that a head may need, and returns those of them that are retired.
-    /// Each PUT waits for `admit_write`, which returns its class. Rule `ExpandBeforeRemoval`.
-    pub async fn expand_own_batches<F: Future<Output = Class>>(
+    /// Each PUT waits for `admit_write`. Rule `ExpandBeforeRemoval`.
+    pub async fn expand_own_batches<F: Future<Output = ()>>(
         &self,
         batches: Vec<DueBatch>,
         admit_write: &impl Fn() -> F,
@@ -153,7 +153,7 @@ impl HeadIndex {
                 match self.read_batch(requester, &key).await {
                     Ok(entries) => {
                         let needed = join_all(entries.into_iter().map(select_entry)).await.into_iter().flatten();
-                        self.write_entries(needed.collect(), &|| ready(Class::Gc)).await;
+                        self.write_entries(needed.collect(), &|| ready(())).await;
                         self.try_remove_batch(&key, &[Precondition::require_recovered_log(log_id)]).await;
                     }
                     Err(error) => tracing::warn!(%error, "run `fsck --repair-index`, and then delete this batch"),

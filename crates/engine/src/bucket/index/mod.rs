@@ -20,7 +20,7 @@ pub(crate) use self::attributes::AttributeEntries;
 pub(crate) use self::audit::AuditedKey;
 use self::head_writes::{get_required_index, needs_tenant_entry};
 pub(crate) use self::name_page::NamePage;
-use super::{DeleteError, Deleter, FormatGate, FormatStage, HeadStore, IndexPage, KeyGroup, KeyRange, StoredHead};
+use super::{DeleteError, Deleter, FormatGate, HeadStore, IndexPage, KeyGroup, KeyRange, StoredHead};
 use crate::pacing::gc_rate::GcPriority;
 use crate::util::reread::read_until_confirmed;
 
@@ -86,7 +86,7 @@ impl HeadIndex {
 
     /// Returns whether every head is known to have its entries.
     pub fn is_complete(&self) -> bool {
-        self.gate.get_known_stage() == FormatStage::Finalized
+        self.gate.has_format_5()
     }
 
     /// Returns the first heads in `range` that may belong in the index `kind`: at most `limit`, once [`Self::is_complete`].

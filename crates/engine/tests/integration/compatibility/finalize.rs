@@ -1,4 +1,4 @@
-//! The move to format 5, and the hosts that may run before and after it.
+//! The move to format 6, and the hosts that may run before and after it.
 
 use std::sync::Arc;
 
@@ -7,13 +7,15 @@ use wakedisk_block::BlockDevice;
 use wakedisk_cache::{Cache, MemoryStorage};
 use wakedisk_engine::{Dependencies, Engine, EngineConfig, EngineError, FinalizeReport};
 use wakedisk_format::{
-    DiskName, DiskState, FINALIZED_VERSION, Head, LogDescriptor, LogId, Marker, encode_object, keys,
+    DiskName, DiskState, FINALIZED_VERSION, FORMAT_6_VERSION, Features, Head, LogDescriptor, LogId, Marker,
+    encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Process};
 
 use super::versions::set_section_version;
 use super::{STORED_VERSIONS, assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_format_5_cluster;
 
 const HEAD_KEY: &str = "heads/disk/00000000";
 
@@ -65,7 +67,9 @@ async fn run_earlier_host(store: MemoryStore, version: &str, heartbeat_count: u6
     store.set_object(&marker_key, Some(encode_object(&marker_key, &Marker)));
     for swap_count in 0..heartbeat_count {
         let (host_name, host_version) = ("earlier".to_owned(), version.to_owned());
-        let descriptor = LogDescriptor { swap_count, floors: vec![0], host_name, host_version, ..Default::default() };
+        let features = if version == "0.5.0" { Features::READS_FORMAT_5 } else { Features::empty() };
+        let descriptor =
+            LogDescriptor { swap_count, floors: vec![0], host_name, host_version, features, ..Default::default() };
         store.set_object(&key, Some(encode_object(&key, &descriptor)));
         sleep_seconds(1).await;
     }
@@ -77,11 +81,12 @@ async fn new_bucket_is_finalized() {
     let (host, _) = tokio::join!(cluster.start_host(), cluster.start_host());
     host.create_filled_disk("disk", 1).await;
     assert_eq!(get_version(&cluster, HEAD_KEY), FINALIZED_VERSION);
+    assert_eq!(get_version(&cluster, keys::BUCKET_FORMAT_KEY), FORMAT_6_VERSION);
     assert!(finalize_bucket(&host).await.unwrap().was_finalized);
 }
 
 #[tokio::test(start_paused = true)]
-async fn unfinalized_bucket_gets_no_object_of_format_5() {
+async fn unfinalized_bucket_gets_only_descriptors_of_format_5() {
     let (cluster, digests) = (load_cluster(4), read_digests(4));
     assert_digests(&cluster, &digests).await;
     let host = cluster.start_collecting_host().await;
@@ -91,21 +96,44 @@ async fn unfinalized_bucket_gets_no_object_of_format_5() {
     host.delete_disk("disk").await;
     sleep_seconds(600).await;
     for key in cluster.store.list_keys("") {
-        assert!(get_version(&cluster, &key) < FINALIZED_VERSION, "key={key}");
+        let max_version = if key.ends_with("/descriptor") { FINALIZED_VERSION } else { FINALIZED_VERSION - 1 };
+        assert!(get_version(&cluster, &key) <= max_version, "key={key}");
     }
 }
 
 #[tokio::test(start_paused = true)]
+async fn bucket_of_format_5_gets_format_6_only_once_every_descriptor_has_it() {
+    let cluster = create_format_5_cluster();
+    let (host, slow_host) = (cluster.start_host().await, cluster.start_host().await);
+    let image = host.create_filled_disk("disk", 4).await;
+    sleep_seconds(600).await;
+    assert!(cluster.store.list_keys("").iter().all(|key| get_version(&cluster, key) < FORMAT_6_VERSION));
+    let gate = slow_host.hold_requests(Method::Get, keys::BUCKET_FORMAT_KEY);
+    gate.wait_until_reached().await;
+    let error = finalize_bucket(&host).await.unwrap_err();
+    assert!(error.to_string().contains("host-1"), "{error}");
+
+    gate.open();
+    let expected = FinalizeReport { disk_count: 1, examined_disk_count: 1, ..FinalizeReport::default() };
+    assert_eq!(finalize_bucket(&host).await.unwrap(), expected);
+    let mut descriptor_keys = cluster.store.list_keys(keys::LOGS_PREFIX);
+    descriptor_keys.retain(|key| key.ends_with("/descriptor"));
+    let versions = Vec::from_iter(descriptor_keys.iter().map(|key| get_version(&cluster, key)));
+    assert_eq!(versions, [FORMAT_6_VERSION; 2]);
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn finalizes_every_stored_version() {
-    for version in STORED_VERSIONS.filter(|version| *version < FINALIZED_VERSION) {
+    for version in STORED_VERSIONS.filter(|version| *version < FORMAT_6_VERSION) {
         let cluster = load_cluster(version);
-        let host = cluster.start_host().await;
+        let (host, format) = (cluster.start_host().await, cluster.store.get_object(keys::BUCKET_FORMAT_KEY));
         // The bucket has the logs of hosts that have crashed.
         assert!(matches!(finalize_bucket(&host).await, Err(EngineError::Conflict(_))), "version={version}");
         sleep_seconds(120).await;
         // Those hosts could be paused or restarting instead, with running guests.
         let error = finalize_bucket(&host).await.unwrap_err().to_string();
-        assert_eq!(cluster.store.get_object(keys::BUCKET_FORMAT_KEY), None);
+        assert_eq!(cluster.store.get_object(keys::BUCKET_FORMAT_KEY), format);
         for name in end_remaining_attachments(&host).await {
             assert!(error.contains(&format!(" {name} (host")), "version={version} name={name} error={error}");
         }
@@ -121,9 +149,9 @@ async fn finalizes_every_stored_version() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refuses_while_a_host_of_0_4_0_runs() {
+async fn refuses_while_a_host_of_0_5_0_runs() {
     let cluster = Cluster::default();
-    let earlier_host = tokio::spawn(run_earlier_host(cluster.store.clone(), "0.4.0", 60));
+    let earlier_host = tokio::spawn(run_earlier_host(cluster.store.clone(), "0.5.0", 60));
     sleep_seconds(1).await;
     let host = cluster.start_host().await;
     let error = finalize_bucket(&host).await.unwrap_err();
@@ -135,9 +163,9 @@ async fn refuses_while_a_host_of_0_4_0_runs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refuses_to_start_only_while_a_host_before_0_4_0_runs() {
+async fn refuses_to_start_only_while_a_host_before_0_5_0_runs() {
     let cluster = Cluster::default();
-    let earlier_host = tokio::spawn(run_earlier_host(cluster.store.clone(), "0.3.0", 60));
+    let earlier_host = tokio::spawn(run_earlier_host(cluster.store.clone(), "0.4.0", 60));
     sleep_seconds(1).await;
     let error = try_start_engine(&cluster).await.unwrap_err();
     assert!(error.to_string().contains("host earlier"), "{error}");
@@ -150,7 +178,7 @@ async fn refuses_to_start_only_while_a_host_before_0_4_0_runs() {
 async fn refuses_to_start_on_a_bucket_of_a_later_release() {
     let (cluster, key) = (Cluster::default(), keys::BUCKET_FORMAT_KEY);
     cluster.start_host().await.engine.shut_down().await.unwrap();
-    set_section_version(&cluster.store, key, 0, key.as_bytes(), FINALIZED_VERSION + 1);
+    set_section_version(&cluster.store, key, 0, key.as_bytes(), FORMAT_6_VERSION + 1);
     assert!(matches!(try_start_engine(&cluster).await, Err(EngineError::UnsupportedFormat(_))));
     assert_eq!(cluster.count_objects(keys::LOG_MARKERS_PREFIX), 0);
 }

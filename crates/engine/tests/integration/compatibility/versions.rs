@@ -3,15 +3,15 @@
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, GcOptions, WakeMode};
 use wakedisk_format::{
-    CheckpointTable, CommitHeader, FINALIZED_VERSION, Head, LogDescriptor, LogId, LogState, RecoveryOutcome,
-    decode_object, encode_object, keys,
+    CheckpointTable, CommitHeader, FINALIZED_VERSION, FORMAT_6_VERSION, Head, LogDescriptor, LogId, LogState,
+    RecoveryOutcome, decode_object, encode_object, keys,
 };
 use wakedisk_test_support::{MemoryStore, Method, Zones};
 
 use super::{assert_digests, load_cluster, read_digests};
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
 
-const NEWER_VERSION: u8 = FINALIZED_VERSION + 1;
+const NEWER_VERSION: u8 = FORMAT_6_VERSION + 1;
 
 /// Gives the section at `offset` of the object at `key` another version and a valid checksum.
 pub fn set_section_version(store: &MemoryStore, key: &str, offset: usize, context: &[u8], version: u8) {

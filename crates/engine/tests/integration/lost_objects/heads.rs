@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{EngineError, WakeMode};
-use wakedisk_format::{DiskState, Marker, encode_object, keys};
+use wakedisk_format::DiskState;
 use wakedisk_test_support::ProcessOptions;
 
 use super::{read_head, remove_object, replace_by_fork};
@@ -88,17 +88,13 @@ async fn refused_creation_loses_no_flush_of_an_awake_disk_whose_head_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_request_leaves_the_key_of_a_lost_head_empty_beside_the_previous_release() {
-    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+async fn refused_request_leaves_the_key_of_a_lost_head_empty_while_the_previous_release_can_start() {
+    let (cluster, name) = (create_format_5_cluster(), parse_name("disk"));
     let holder = cluster.start_host().await;
     holder.create_awake_disk("disk").await;
     let image = holder.create_filled_disk("parent", 1).await;
     holder.create_snapshot("parent", "base").await;
-    // Release 0.5.0 writes this marker.
-    let marker_key = &cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0];
-    cluster.store.set_object(marker_key, Some(encode_object(marker_key, &Marker)));
     let host = cluster.start_host().await;
-    sleep_seconds(3).await;
     let head = remove_object(&cluster, HEAD_KEY);
     assert!(matches!(host.engine.create_disk(&name, DISK_SIZE).await, Err(EngineError::Damaged(_))));
     let result = host.engine.create_fork(&name, &parse_name("parent"), &parse_name("base")).await;

@@ -2,17 +2,16 @@
 
 use tokio::time::Instant;
 use wakedisk_engine::{EngineConfig, MovedHead};
-use wakedisk_journal::{Budget, JournalError, MappedFile, WriteJournal};
+use wakedisk_journal::{Budget, MappedFile, WriteJournal};
 
 use super::script::*;
 use crate::fixture::{Host, Journal};
 
 /// Writes one block without a flush, and hands the disk to a new process, which does not adopt it yet.
-async fn hand_over_disk(scenario: &mut Scenario, has_journals: bool) -> (Host, MovedHead) {
+async fn hand_over_disk(scenario: &mut Scenario) -> (Host, MovedHead) {
     scenario.write_blocks([0]).await;
     let (successor, engine) = (scenario.start_host().await, &scenario.holder.engine);
-    let mut target = engine.resolve_handover_target(successor.engine.get_receiving_log().await.id()).await.unwrap();
-    target.has_journals = has_journals;
+    let target = engine.resolve_handover_target(successor.engine.get_receiving_log().await.id()).await.unwrap();
     (successor, engine.hand_over_disk(scenario.disk.name(), target).await.unwrap())
 }
 
@@ -20,7 +19,7 @@ async fn hand_over_disk(scenario: &mut Scenario, has_journals: bool) -> (Host, M
 async fn resumes_a_disk_in_transit_after_the_lease_of_the_successor() {
     let mut scenario = Scenario::start().await;
     let journal = Journal::start(&scenario.disk);
-    let (successor, _) = hand_over_disk(&mut scenario, true).await;
+    let (successor, _) = hand_over_disk(&mut scenario).await;
     successor.process.pause();
     let start = Instant::now();
     let disk = journal.resume_disk(&scenario.holder).await.unwrap();
@@ -36,7 +35,7 @@ async fn successor_continues_the_journal_and_has_its_lock() {
     scenario.disk.start_journal(Box::new(MappedFile::create(&path, 0, 0).unwrap()), budget.clone(), Vec::new());
     let open_journal =
         || MappedFile::open(&path, 0, 0).map(|file| WriteJournal::open(Box::new(file), budget.clone(), id).unwrap());
-    let (successor, moved) = hand_over_disk(&mut scenario, true).await;
+    let (successor, moved) = hand_over_disk(&mut scenario).await;
     let (journal, log) = (open_journal().unwrap(), successor.engine.get_receiving_log().await);
     moved.check_journal(&journal).unwrap();
     scenario.disk = successor.engine.adopt_disk(scenario.disk.name(), log, moved).await.unwrap();
@@ -52,18 +51,10 @@ async fn successor_continues_the_journal_and_has_its_lock() {
 async fn successor_refuses_a_journal_that_was_resumed() {
     let mut scenario = Scenario::start().await;
     let journal = Journal::start(&scenario.disk);
-    let (_successor, moved) = hand_over_disk(&mut scenario, true).await;
+    let (_successor, moved) = hand_over_disk(&mut scenario).await;
     moved.check_journal(&journal.open().unwrap()).unwrap();
     journal.resume_disk(&scenario.holder).await.unwrap();
     scenario.holder.process.crash();
     let error = moved.check_journal(&journal.open().unwrap()).unwrap_err();
     assert!(error.to_string().contains("was resumed"), "{error}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn rollback_leaves_no_journal_to_resume_from() {
-    let mut scenario = Scenario::start().await;
-    let journal = Journal::start(&scenario.disk);
-    let (_successor, moved) = hand_over_disk(&mut scenario, false).await;
-    assert_eq!((moved.get_journal_id(), journal.open().err()), (None, Some(JournalError::Abandoned)));
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::Instant;
 use wakedisk_engine::{DiskFilter, DiskInfo};
-use wakedisk_format::{Marker, encode_object, keys};
 use wakedisk_store::StoreError;
 use wakedisk_test_support::{Fault, Method};
 
 use super::holder_index::list_disks_of;
+use super::script::create_format_5_cluster;
 use crate::fixture::{Cluster, DISK_SIZE, Host, parse_name, sleep_seconds};
 
 const DISK_COUNT: usize = 40;
@@ -29,12 +29,6 @@ async fn wake_burst(creator: &Host, host: &Host) -> Vec<String> {
 
 fn count_entries_and_batches(cluster: &Cluster) -> [usize; 2] {
     ["held/", "held-batches/"].map(|prefix| cluster.count_objects(prefix))
-}
-
-/// Gives the first log the marker of release 0.5.0.
-fn downgrade_marker(cluster: &Cluster) {
-    let key = &cluster.store.list_keys(keys::LOG_MARKERS_PREFIX)[0];
-    cluster.store.set_object(key, Some(encode_object(key, &Marker)));
 }
 
 /// Lists the awake disks that start with `name_prefix`, in pages of seven.
@@ -102,23 +96,21 @@ async fn listing_finds_the_disks_of_a_batch_that_is_expanded_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_wake_writes_its_entry_beside_an_older_host() {
-    let cluster = Cluster::default();
+async fn each_wake_writes_its_entry_while_an_older_host_can_start() {
+    let cluster = create_format_5_cluster();
     let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
-    downgrade_marker(&cluster);
-    sleep_seconds(3).await;
     wake_burst(&peer, &host).await;
-    assert_eq!(cluster.count_objects("held/"), DISK_COUNT);
+    assert_eq!(count_entries_and_batches(&cluster), [DISK_COUNT, 0]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn start_of_an_older_host_expands_the_batches() {
-    let cluster = Cluster::default();
+async fn running_host_writes_batches_after_the_finalization() {
+    let cluster = create_format_5_cluster();
     let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
+    peer.engine.finalize_bucket(&Default::default()).await.unwrap();
+    sleep_seconds(3).await;
     wake_burst(&peer, &host).await;
-    downgrade_marker(&cluster);
-    sleep_seconds(15).await;
-    assert_eq!(count_entries_and_batches(&cluster), [DISK_COUNT, 0]);
+    assert_eq!(count_entries_and_batches(&cluster), [8, 1]);
 }
 
 #[tokio::test(start_paused = true)]

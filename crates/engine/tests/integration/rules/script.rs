@@ -87,6 +87,14 @@ pub fn create_unfinalized_cluster() -> Cluster {
     cluster
 }
 
+/// Returns a cluster with the format of release 0.5.0, whose hosts can start at any time.
+pub fn create_format_5_cluster() -> Cluster {
+    let (cluster, key) = (Cluster::default(), keys::BUCKET_FORMAT_KEY);
+    let format = wakedisk_format::BucketFormat { is_finalized: true, is_format_6: false };
+    cluster.store.set_object(key, Some(wakedisk_format::encode_object(key, &format)));
+    cluster
+}
+
 /// Starts a host with a fast store, which takes over, collects and checkpoints only on request.
 pub async fn start_passive_host(cluster: &Cluster, configure: impl FnOnce(&mut EngineConfig)) -> Host {
     let configure = |config: &mut EngineConfig| {

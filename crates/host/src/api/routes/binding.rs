@@ -48,8 +48,7 @@ impl BindingVerifier {
 
     /// The verification continues when the probe times out, and its result serves later requests.
     ///
-    /// An answer makes a sender of release 0.4.0 delete a recovered log's records, so only
-    /// a probe that `allows_unverified` gets one however slow the store is.
+    /// Only a probe that `allows_unverified` gets an answer however slow the store is.
     async fn verify_probe_header(self: &Arc<Self>, header: &str, allows_unverified: bool) -> HostResult<()> {
         let (verifier, header) = (self.clone(), header.to_owned());
         let verification = self

@@ -99,8 +99,7 @@ async fn fork_on_selected_host(
     request: &ForkRequest,
 ) -> HostResult<Option<Creation>> {
     let Some(wake @ WakeRequest { on: Some(host_name), .. }) = &request.wake else { return Ok(None) };
-    // A host of release 0.4.0 refuses a fork with `wake`.
-    if *host_name == daemon.name || !daemon.engine.is_format_5_written() {
+    if *host_name == daemon.name {
         return Ok(None);
     }
     let request = &ForkRequest { wake: Some(WakeRequest { on: None, ..wake.clone() }), ..request.clone() };

@@ -133,7 +133,7 @@ async fn collect_garbage(
     })
 }
 
-/// Move the bucket to format 5, after which no host of release 0.4.0 can use it
+/// Move the bucket to format 6, after which no host of an earlier release can start
 ///
 /// Fails with `conflict` while such a host runs. Closing the connection interrupts the work, and a repetition resumes it.
 #[utoipa::path(post, path = "/v1/finalize", tag = "maintenance", request_body = FinalizeRequest, responses(

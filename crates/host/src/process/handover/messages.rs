@@ -9,8 +9,7 @@ use wakedisk_store::AccessKey;
 
 use crate::export::handover::MovedDisk;
 
-/// Increment this when an earlier release could not decode what this one sends, or must not use its bucket. Version 2
-/// added files, write journals and format 5.
+/// Increment this when an earlier release could not decode what this one sends, or must not use its bucket.
 pub const PROTOCOL_VERSION: u32 = 2;
 
 pub fn get_control_path(socket_directory: &Path) -> PathBuf {
@@ -29,8 +28,6 @@ pub enum Request {
         #[serde(default)]
         has_key_store: bool,
     },
-    /// The reply is the daemon's version, as a `String`. The `wakedisk upgrade` of release 0.4.0 requires it.
-    GetVersion,
 }
 
 /// An error is text for the operator.
@@ -53,9 +50,8 @@ pub struct Resources {
 pub struct Ready {
     pub log_id: u128,
     pub version: String,
-    /// Always true. Without it, a predecessor of release 0.4.0 awaits no [`AdoptionReport`].
+    /// Always true. Release 0.5.0 cannot decode the message without this field and the next.
     pub has_adoption_report: bool,
-    /// Always true. Without it, a predecessor of release 0.4.0 sends no [`Transfer::AcceptConnections`].
     pub can_accept_early: bool,
 }
 

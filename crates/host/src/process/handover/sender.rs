@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
-use wakedisk_api::{ErrorKind, Protocol};
+use wakedisk_api::ErrorKind;
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
 use wakedisk_engine::{Disk, HandoverTarget, LogId};
 use wakedisk_export::{SharedFd, SocketFile, is_peer_closed, receive_message, send_message, wait_for_hang_up};
@@ -75,7 +75,6 @@ pub struct SuccessorProcess {
     stream: UnixStream,
     target: HandoverTarget,
     ready: Ready,
-    protocol_version: u32,
     /// The connection of `wakedisk upgrade`, and the process that was started for it. Dropping that kills it.
     upgrade: Option<(UnixStream, ManuallyDrop<Orphan>)>,
 }
@@ -124,11 +123,11 @@ impl ControlSocket {
     async fn accept_request(&mut self) -> (UnixStream, Request) {
         loop {
             match timeout(RESTORE_INTERVAL, self.listener.accept()).await {
-                Ok(Ok((mut stream, _))) => match timeout(REQUEST_TIMEOUT, receive_message(&mut stream)).await {
-                    Ok(Ok(Request::GetVersion)) => drop(send_message(&mut stream, &env!("CARGO_PKG_VERSION")).await),
-                    Ok(Ok(request)) => return (stream, request),
-                    _ => {}
-                },
+                Ok(Ok((mut stream, _))) => {
+                    if let Ok(Ok(request)) = timeout(REQUEST_TIMEOUT, receive_message(&mut stream)).await {
+                        return (stream, request);
+                    }
+                }
                 Ok(Err(_)) => tokio::time::sleep(RESTORE_INTERVAL).await,
                 Err(_) => {
                     let path = self.path.clone();
@@ -183,10 +182,9 @@ impl ControlSocket {
     }
 
     async fn prepare_successor(&self, mut stream: UnixStream, request: Request) -> anyhow::Result<SuccessorProcess> {
-        let protocol_version = match self.check_request(&stream, request) {
-            Ok(version) => version,
-            Err(error) => return Err(refuse_request(&mut stream, error).await),
-        };
+        if let Err(error) = self.check_request(&stream, request) {
+            return Err(refuse_request(&mut stream, error).await);
+        }
         tracing::info!("preparing a hand-over");
         // While the cache is still writable, this puts most of the recently written data in it.
         let permits = Semaphore::new(MAX_CONCURRENT_MOVES);
@@ -202,13 +200,11 @@ impl ControlSocket {
         let ready = receive_message(&mut stream).await;
         let ready: Ready = ready.context("the new process failed to start; its log says why")?;
         let target = self.exports.engine.resolve_handover_target(LogId::from(ready.log_id)).await;
-        let mut target = target.context("cannot find the new process in the store")?;
-        target.has_journals = protocol_version == PROTOCOL_VERSION;
-        Ok(SuccessorProcess { stream, target, ready, protocol_version, upgrade: None })
+        let target = target.context("cannot find the new process in the store")?;
+        Ok(SuccessorProcess { stream, target, ready, upgrade: None })
     }
 
-    /// Returns the version of the protocol that both processes have.
-    fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<u32> {
+    fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<()> {
         let Request::Replace { max_protocol_version, store_name, has_key_store } = request else {
             bail!("another upgrade is running")
         };
@@ -223,28 +219,10 @@ impl ControlSocket {
             has_key_store || self.exports.engine.get_open_disks().iter().all(|disk| disk.tenant().is_none()),
             "the running host has disks of tenants, and the new process has no --key-store"
         );
-        if max_protocol_version < PROTOCOL_VERSION {
-            self.check_rollback(max_protocol_version)?;
-        }
-        Ok(max_protocol_version.min(PROTOCOL_VERSION))
-    }
-
-    /// Fails unless this host uses only what a successor with the earlier protocol `version` supports.
-    fn check_rollback(&self, version: u32) -> anyhow::Result<()> {
         ensure!(
-            version == PROTOCOL_VERSION - 1,
-            "the running host has hand-over protocol {PROTOCOL_VERSION}, and the new one only {version}"
-        );
-        ensure!(
-            !self.exports.engine.is_format_5_written(),
-            "the new process is of an earlier release, which cannot use this bucket: it is finalized to format 5"
-        );
-        let files = self.exports.list_exports().into_iter().filter(|export| export.options.protocol == Protocol::File);
-        let names = Vec::from_iter(files.map(|export| export.disk().name().to_string()));
-        ensure!(
-            names.is_empty(),
-            "the new process is of an earlier release, which cannot serve files: first sleep {}",
-            names.join(", ")
+            max_protocol_version >= PROTOCOL_VERSION,
+            "the new process is of a release before 0.5.0, which cannot replace this one: it has hand-over protocol \
+             {max_protocol_version}, not {PROTOCOL_VERSION}"
         );
         Ok(())
     }
@@ -287,7 +265,7 @@ impl ControlSocket {
     /// Moves every disk to `successor`. The API must have stopped. Returns false if the successor died, and this
     /// process must continue with the disks that it still has. Calls `start_server` if it dies while disks still move.
     pub async fn hand_over(&mut self, successor: SuccessorProcess, start_server: &mut (dyn FnMut() + Send)) -> bool {
-        let SuccessorProcess { stream, target, ready, protocol_version, upgrade } = successor;
+        let SuccessorProcess { stream, target, ready, upgrade } = successor;
         let is_draining = self.exports.engine.is_draining();
         // Refuses the wakes of API requests that outlast the server.
         self.exports.set_draining(true);
@@ -304,11 +282,6 @@ impl ControlSocket {
                 pending().await
             });
             run_with_monitor(flush_cordon, monitor.as_mut()).await?;
-            if protocol_version < PROTOCOL_VERSION {
-                // This host has admitted wakes since the first check.
-                run_with_monitor(self.exports.run_on_exports(async |_, _| Ok(())), monitor.as_mut()).await;
-                self.check_rollback(protocol_version)?;
-            }
             self.move_exports(stream, target, ready, is_draining, monitor).await
         }
         .await;

@@ -35,9 +35,9 @@ expect_refused_start
 echo '# The steps that the error names keep the write'
 start_previous_host
 wakedisk-previous sleep disk
-previous_pid=$host_pid
-start_host 1 --replace
-wait "$previous_pid"
+kill "$host_pid"
+wait "$host_pid"
+start_host 1
 wakedisk wake disk --protocol block-device 2>&1 | grep -e '--protocol file'
 check_content "$(wake_file disk --write-cache)"
 trap - EXIT
