@@ -1,16 +1,17 @@
 //! Compares a key store with the data itself, since release 0.5.0 records no key in the main bucket.
 //!
-//! A tenant's keys are activated one after the other, so a copy of the key store that lacks any key in use lacks that of
-//! the newest frames of some disk.
+//! Every pack is read. A host that already uses an incomplete copy writes with an earlier key again, so the newest packs
+//! prove nothing about older ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use wakedisk_format::keys::IndexKind;
-use wakedisk_format::{DiskId, DiskKey, Features, KeyId, LogState, PackPosition, TenantName, get_section_key_id, keys};
+use wakedisk_format::{DiskId, DiskKey, Features, KeyId, LogState, TenantName, get_section_key_id, keys};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::lost_heads::CONCURRENT_SEARCHED_PAGE_COUNT;
@@ -22,6 +23,7 @@ use crate::util::reread::read_until_confirmed;
 
 /// Includes the key id of a pack's first section.
 const PREFIX_SIZE: u64 = 64;
+const CONCURRENT_PACK_COUNT: usize = 8;
 
 type KeyIds = Option<BTreeSet<KeyId>>;
 
@@ -32,7 +34,7 @@ struct UsedKeyCheck<'a> {
 }
 
 impl Fsck {
-    /// Fails if the key store of `tenants` lacks the key of the newest frames of any disk. Reads every unfinished head.
+    /// Fails if the key store of `tenants` lacks the key of any pack. Reads every unfinished head.
     pub(crate) async fn check_used_keys(&self, tenants: &TenantAdmin) -> Result<()> {
         let check = &UsedKeyCheck { fsck: self, tenants, key_ids: Mutex::default() };
         // Rule `ListLiveBeforeDeleted`.
@@ -86,17 +88,16 @@ impl UsedKeyCheck<'_> {
 
     async fn find_missing_key(&self, disk_id: DiskId, key_ids: &BTreeSet<KeyId>) -> Option<KeyId> {
         let store = &self.fsck.store;
-        for object in store.list_all(REQUESTER, &keys::format_packs_prefix(disk_id), None).await.iter().rev() {
-            let Some(pack) = keys::parse_pack_key(&object.key) else { continue };
+        let is_known = |id: &Option<KeyId>| id.is_some_and(|id| key_ids.contains(&id));
+        let find_in_pack = |key: String| async move {
             let read_key_id =
-                || async { get_section_key_id(&store.get(REQUESTER, &object.key, Some(0..PREFIX_SIZE)).await?.bytes) };
+                || async { get_section_key_id(&store.get(REQUESTER, &key, Some(0..PREFIX_SIZE)).await?.bytes) };
             // The prefix has no checksum.
-            match read_until_confirmed(read_key_id, |id| id.is_some_and(|id| key_ids.contains(&id))).await {
-                Some(id) if !key_ids.contains(&id) => return Some(id),
-                Some(_) if pack.position.sequence < PackPosition::FIRST_RECOVERY_SEQUENCE => break,
-                _ => {}
-            }
-        }
-        None
+            read_until_confirmed(read_key_id, is_known).await.filter(|id| !key_ids.contains(id))
+        };
+        let objects = store.list_all(REQUESTER, &keys::format_packs_prefix(disk_id), None).await;
+        let pack_keys = objects.into_iter().map(|object| object.key).filter(|key| keys::parse_pack_key(key).is_some());
+        let results = stream::iter(pack_keys).map(find_in_pack).buffer_unordered(CONCURRENT_PACK_COUNT);
+        results.filter_map(std::future::ready).boxed().next().await
     }
 }

@@ -10,7 +10,7 @@ use wakedisk_format::{
 use super::GcContext;
 use crate::bucket::{Precondition, StoredHead};
 use crate::config::{EngineConfig, IndexConfig};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::packs::index::{MergePolicy, SIZE_RATIO, measure_run_pages, measure_sharing, stream_usage_changes};
 use crate::packs::inventory::{Inventory, add_to_inventory};
 
@@ -217,6 +217,21 @@ impl GcContext<'_> {
             }
         }
         Ok(usage)
+    }
+
+    /// Fails unless every pack that `head` references exists, whichever disk owns it. [`Roots`] has only the packs that the
+    /// head's disk owns now, and an earlier version of the head can reference those of an ancestor that is gone.
+    pub(super) async fn check_referenced_packs(self, head: &Head) -> Result<()> {
+        let manifests = head.snapshots.iter().flat_map(Snapshot::iter_manifests).chain([&head.manifest]).cloned();
+        let (pages, mut packs) = (&self.collector.packs.pages, BTreeSet::new());
+        let mut changes = stream_usage_changes(pages, self.get_requester(), manifests.collect(), CONCURRENT_LOAD_COUNT);
+        while let Some(change) = changes.try_next().await? {
+            self.charge_operations(change.request_count).await;
+            packs.extend(change.live_bytes.into_iter().filter(|(_, live_bytes)| *live_bytes > 0).map(|(pack, _)| pack));
+        }
+        let inventory = self.list_packs(&packs.iter().map(|pack| pack.disk_id).collect()).await;
+        let missing_pack = packs.into_iter().find(|pack| !inventory.contains_key(pack));
+        missing_pack.map_or(Ok(()), |pack| Err(EngineError::from_missing_object(&keys::format_pack_key(pack))))
     }
 
     /// Returns what `usage.page_bytes` estimates. This reads the directory of each run.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wakedisk_format::{DiskId, DiskKey, DiskState, GcEntry, Head, LogState, Snapshot, keys};
+use wakedisk_format::{DiskId, DiskKey, DiskState, GcEntry, Head, LogState, Snapshot};
 use wakedisk_store::Class;
 
 use super::gaps::MAX_GAP_COUNT;
@@ -218,10 +218,8 @@ impl GcContext<'_> {
             // Maintenance would raise the watermark above such a pack.
             check_later_packs(&stored.key, head, inventory.keys().copied())?;
             // A pack of the next maintenance is an orphan, unless that was published, and has replaced a pack of `head`.
-            if inventory.keys().any(|pack| pack.disk_id == head.id && pack.position.epoch > head.epoch)
-                && let Some(pack) = roots.find_missing_pack(&inventory)
-            {
-                return Err(EngineError::from_missing_object(&keys::format_pack_key(pack)));
+            if inventory.keys().any(|pack| pack.disk_id == head.id && pack.position.epoch > head.epoch) {
+                self.check_referenced_packs(head).await?;
             }
             let config = &self.collector.config.gc;
             if self.is_dry_run {

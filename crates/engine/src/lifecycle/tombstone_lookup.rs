@@ -14,7 +14,8 @@ impl DiskManager {
     /// Fails if the disk is live, or if a head that may have been its newest is unreadable.
     pub async fn has_tombstone(&self, name: &DiskName, id: DiskId) -> Result<bool> {
         let requester = Class::Control.into();
-        let keys = self.heads.list_incarnations(requester, name).await?.into_iter().rev();
+        let keys = self.heads.list_incarnations(requester, name).await?;
+        let (newest_key, keys) = (keys.last().cloned(), keys.into_iter().rev());
         let reads = stream::iter(keys).map(|key| async move { self.heads.read_existing_head(requester, &key).await });
         let mut reads = reads.buffered(CONCURRENT_READ_COUNT).boxed();
         while let Some(stored) = reads.next().await {
@@ -24,7 +25,16 @@ impl DiskManager {
                 DiskState::Creating => {}
                 DiskState::Live => return Err(EngineError::Conflict(format!("disk {name} with id {id} exists"))),
                 // After an undelete under the same name, only the head at `destination` has the disk's state.
-                _ => return Ok(head.destination.is_none_or(|destination| destination.name != *name)),
+                _ => match head.destination.filter(|destination| destination.name == *name) {
+                    None => return Ok(true),
+                    Some(key)
+                        if Some(&key) > newest_key.as_ref()
+                            && self.heads.read_head(requester, &key).await?.is_some() =>
+                    {
+                        return Err(EngineError::Conflict(format!("disk {name} with id {id} has just been undeleted")));
+                    }
+                    Some(_) => return Ok(false),
+                },
             }
         }
         Ok(false)

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wakedisk_format::{
-    LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogId, LogState, LogStoreAddress, ServerGroup,
-    ServerMember, get_first_lane,
+    BucketId, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogId, LogState, LogStoreAddress,
+    ServerGroup, ServerMember, get_first_lane,
 };
 use wakedisk_store::Class;
 
@@ -59,32 +59,59 @@ impl Recoverer {
     /// servers and log stores of this host and of the other listed hosts. Those prove nothing, so the result is only for a
     /// salvage, and must not be stored.
     pub async fn find_lost_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> LogDescriptor {
-        let (streams, _) = self.list_log_streams(log_id, descriptor).await;
-        let numbers = BTreeSet::from_iter(streams.iter().map(|listed| listed.summary.stream.group_number));
-        let create_member =
-            |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
-        let members = Vec::from_iter(self.config.log_servers.iter().map(create_member));
-        let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let logs = join_all(log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id))).await;
+        let logs = Vec::from_iter(logs.into_iter().flatten().flatten().map(|log| log.descriptor));
+        let (bucket_id, server_groups) = self.find_server_groups(log_id, &logs).await;
         let table_number = self.slots.find_newest_table(Class::Recovery, log_id).await;
         copy_with_sources(
             descriptor,
             table_number,
-            self.config.bucket_id,
-            numbers.into_iter().map(create_group).collect(),
-            self.find_lane_groups(log_id).await,
+            bucket_id,
+            server_groups,
+            self.find_lane_groups(log_id, &logs).await,
         )
     }
 
+    /// Returns the first id of the bucket under which the servers of this host and of `other_logs` have streams of the log,
+    /// with a group of all those servers for each stream.
+    async fn find_server_groups(&self, log_id: LogId, other_logs: &[LogDescriptor]) -> (BucketId, Vec<ServerGroup>) {
+        let other_members = other_logs.iter().flat_map(|log| &log.server_groups).flat_map(|group| &group.members);
+        let urls = BTreeSet::from_iter(other_members.map(|member| &member.url).chain(&self.config.log_servers));
+        let create_member =
+            |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
+        let members = Vec::from_iter(urls.into_iter().map(create_member));
+        let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
+        let mut other_ids = BTreeSet::from_iter(other_logs.iter().filter_map(|log| log.bucket_id));
+        other_ids.remove(&self.config.bucket_id);
+        for bucket_id in [self.config.bucket_id].into_iter().chain(other_ids) {
+            let sources = copy_with_sources(
+                &LogDescriptor::default(),
+                None,
+                bucket_id,
+                vec![create_group(0)],
+                Default::default(),
+            );
+            let (streams, _) = self.list_log_streams(log_id, &sources).await;
+            let numbers = BTreeSet::from_iter(streams.iter().map(|listed| listed.summary.stream.group_number));
+            if !numbers.is_empty() {
+                return (bucket_id, numbers.into_iter().map(create_group).collect());
+            }
+        }
+        (self.config.bucket_id, Vec::new())
+    }
+
     /// Returns the first set of log stores that has lane groups of the log, with those groups.
-    async fn find_lane_groups(&self, log_id: LogId) -> (Vec<LogStoreAddress>, Vec<LaneGroup>) {
+    async fn find_lane_groups(
+        &self,
+        log_id: LogId,
+        other_logs: &[LogDescriptor],
+    ) -> (Vec<LogStoreAddress>, Vec<LaneGroup>) {
         let list_slots = async |address: &LogStoreAddress| {
             let slots = &self.log_stores.connect(address).ok()?.slots;
             timeout(LISTING_TIMEOUT, slots.list_slots(Class::Recovery, log_id, usize::MAX)).await.ok()
         };
-        let log_ids = self.descriptors.list_logs(Class::Control).await;
-        let logs = join_all(log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id))).await;
-        let mut other_sets =
-            BTreeSet::from_iter(logs.into_iter().flatten().flatten().map(|log| log.descriptor.log_stores));
+        let mut other_sets = BTreeSet::from_iter(other_logs.iter().map(|log| log.log_stores.clone()));
         other_sets.remove(&self.config.log_stores);
         for addresses in [self.config.log_stores.clone()].into_iter().chain(other_sets) {
             let listings = join_all(addresses.iter().map(&list_slots)).await;

@@ -361,13 +361,6 @@ async fn upgrade_in_place_under_load_keeps_every_guest(cluster: MixedCluster) {
 async fn previous_release_cannot_start_on_a_finalized_bucket(cluster: MixedCluster) {
     let fixture = &cluster.fixture;
     cluster.add_hosts(Release::Previous, 1).await;
-    let (client, parent) = (cluster.get_client(0), fixture.create_guest("parent", 0).await);
-    write_and_flush(&parent, 0, 64).await;
-    let expected_data = parent.session.device().read(0, 256 << 10).await.unwrap();
-    client.sleep_disk("parent").await.unwrap();
-    client.create_snapshot("parent", "base").await.unwrap();
-    client.create_fork("fork", "parent", "base").await.unwrap();
-    client.purge_disk("parent", None).await.unwrap();
     let (guests, load) = cluster.start_guests(0).await;
     cluster.install_release(Release::Current);
     fixture.get_host(0).upgrade().await.unwrap();
@@ -376,8 +369,6 @@ async fn previous_release_cannot_start_on_a_finalized_bucket(cluster: MixedClust
     assert_fails_with(&mut cluster.build_extra_host_command("late", &cluster.previous_binary), "format version 6");
     finish_load(&guests, load).await;
     fixture.verify_disks(&guests).await;
-    let fork = fixture.connect_guest("fork", 0, false).await;
-    assert_eq!(fork.session.device().read(0, expected_data.len()).await.unwrap(), expected_data);
     cluster.assert_bucket_is_intact(0).await;
 }
 

@@ -293,6 +293,26 @@ async fn keeps_the_packs_of_a_compaction_while_the_head_is_rolled_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keeps_the_copies_of_inherited_data_while_the_head_of_a_successor_is_rolled_back() {
+    let (cluster, key) = (Cluster::default(), "heads/fork/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 64).await;
+    host.create_snapshot("parent", "base").await;
+    host.create_fork("fork", "parent", "base").await;
+    let image = host.update_disk("fork", &image, 0..16).await;
+    let outdated_head = cluster.store.get_object(key);
+    host.delete_disk("parent").await;
+    run_passes(&cluster).await;
+    assert!(read_head(&cluster, "heads/parent/00000000").is_final_tombstone());
+    let head = cluster.store.get_object(key);
+    cluster.store.set_object(key, outdated_head);
+    let errors = run_passes(&cluster).await.errors;
+    cluster.store.set_object(key, head);
+    cluster.assert_content("fork", &image).await;
+    assert_eq!(errors.len(), 1, "errors={errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_the_packs_of_an_import_whose_head_is_rolled_back_to_its_reservation() {
     let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
     let host = cluster.start_host().await;

@@ -106,6 +106,25 @@ async fn refused_request_leaves_the_key_of_a_lost_head_empty_while_the_previous_
 }
 
 #[tokio::test(start_paused = true)]
+async fn undelete_during_the_search_for_a_tombstone_does_not_look_like_a_loss() {
+    let (cluster, name) = (Cluster::default(), parse_name("disk"));
+    let (host, peer) = (cluster.start_host().await, cluster.start_host().await);
+    host.create_filled_disk("disk", 1).await;
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    let (id, gate) =
+        (read_head(&cluster, HEAD_KEY).id, peer.hold_requests(wakedisk_test_support::Method::Get, HEAD_KEY));
+    let undelete = async {
+        gate.wait_until_reached().await;
+        host.engine.undelete_disk(&name, None, &name).await.unwrap();
+        gate.open();
+    };
+    let (result, ()) = tokio::join!(peer.engine.has_tombstone(&name, id), undelete);
+    assert!(matches!(result, Err(EngineError::Conflict(_))), "{result:?}");
+    remove_object(&cluster, "heads/disk/00000001");
+    assert_ne!(peer.engine.has_tombstone(&name, id).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn purge_of_a_lost_head_frees_its_name_after_a_refused_creation() {
     let (cluster, name) = (Cluster::default(), parse_name("disk"));
     let host = cluster.start_host().await;

@@ -117,6 +117,9 @@ async fn copy_at_the_same_url_that_lacks_an_unrecorded_key_is_not_adopted() {
     cluster.key_store.exchange_objects(&outdated);
     let host = cluster.start_host().await;
     assert_key_unavailable(host.engine.adopt_key_store(None).await, "which disk acme uses");
+    // The newest frames then have the copy's active key.
+    let image = host.update_disk("acme", &image, [100]).await;
+    assert_key_unavailable(host.engine.adopt_key_store(None).await, "which disk acme uses");
     cluster.key_store.exchange_objects(&outdated);
     host.engine.adopt_key_store(None).await.unwrap();
     cluster.assert_content("acme", &image).await;

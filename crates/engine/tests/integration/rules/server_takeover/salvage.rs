@@ -38,6 +38,23 @@ async fn assert_salvaged(host: &Host, images: &[Image], generation: u64) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn discard_behind_a_lost_descriptor_finds_the_servers_of_other_hosts() {
+    let mut scenario = start_scenario().await;
+    let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
+    let _configured_host = scenario.cluster.start_configured_host(|config| config.log_servers = urls).await;
+    sleep_seconds(5).await;
+    for index in 0..20 {
+        scenario.write_and_flush([index]).await;
+    }
+    scenario.holder.process.crash();
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    let (engine, name) = (&scenario.peer.engine, parse_name("disk"));
+    assert_eq!(engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 20);
+    assert_eq!(engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
+    scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_every_flush_before_the_first_unreadable_record() {
     // With the smaller limit, the index does not fit in memory.
     for (memory_limit, damaged_indices) in [(256 << 20, [290, 295]), (256 << 20, [0, 9]), (256 << 10, [290, 299])] {
