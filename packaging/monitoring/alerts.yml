@@ -143,6 +143,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The key store has not answered {{ $labels.instance }} for {{ $value | humanizeDuration }}."
+      - alert: WakediskGuestsWaiting
+        expr: wakedisk_waiting_guests > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has yet to resume {{ $value }} guests of an earlier process. `wakedisk hosts` has the cause."
       - alert: WakediskResumptionRefused
         # The counter starts with the process, usually before its first scrape.
         expr: wakedisk_refused_resumptions_total > (wakedisk_refused_resumptions_total offset 15m or wakedisk_refused_resumptions_total * 0)

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, AtFlags, FallocateFlags, FileType, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
@@ -30,11 +30,13 @@ pub struct FileStorage {
     directory: RwLock<Option<Directory>>,
     /// Whether another process may be writing to the files.
     is_released: AtomicBool,
+    is_release_requested: AtomicBool,
+    update_lock: Mutex<()>,
 }
 
 /// A locked directory and the cache files in it.
 struct Directory {
-    handle: File,
+    handle: Arc<File>,
     data_files: Vec<Arc<File>>,
     /// The header shares a filesystem block with the first records, so it can be written on a full filesystem.
     index_file: Arc<File>,
@@ -71,7 +73,7 @@ impl Directory {
         let origin_length = compute_offset(layout, layout.segment_count, ORIGIN_SIZE);
         let origin_file = open_private_file(&handle, "origins.cache", origin_length)?;
         let writeback = (!is_tmpfs).then(Writeback::start).transpose()?;
-        Ok(Self { handle, data_files, index_file, tag_file, origin_file, read_flags, writeback })
+        Ok(Self { handle: handle.into(), data_files, index_file, tag_file, origin_file, read_flags, writeback })
     }
 
     fn is_deleted(&self) -> bool {
@@ -123,6 +125,8 @@ impl FileStorage {
             inherited_version: None,
             directory: RwLock::new(None),
             is_released: false.into(),
+            is_release_requested: false.into(),
+            update_lock: Mutex::new(()),
         }
     }
 
@@ -143,17 +147,24 @@ impl FileStorage {
         })
     }
 
-    /// Lets another cache open the directory. Writes fail from now on. Reads continue, and miss what it overwrites.
-    pub fn release_directory(&self) -> io::Result<()> {
-        // The lock waits for the writes in progress.
-        let directory = self.directory.write();
-        self.is_released.store(true, Ordering::Relaxed);
-        directory.as_ref().map_or(Ok(()), |directory| directory.handle.unlock())
+    /// Chooses the effect of [`Self::update_directory_lock`]. Never blocks.
+    pub fn set_release_requested(&self, is_requested: bool) {
+        self.is_release_requested.store(is_requested, Ordering::SeqCst);
     }
 
-    /// Undoes [`Self::release_directory`], once no other cache has the directory open. Blocks until then.
-    pub fn reclaim_directory(&self) -> io::Result<()> {
-        let handle = self.directory.read().as_ref().map(|directory| directory.handle.try_clone()).transpose()?;
+    /// Carries out the latest request, so calls that a stalled device has delayed may end in any order.
+    ///
+    /// A release lets another cache open the directory. Writes then fail. Reads continue, and miss what that overwrites.
+    /// Undoing it blocks until no other cache has the directory open.
+    pub fn update_directory_lock(&self) -> io::Result<()> {
+        let _guard = self.update_lock.lock();
+        if self.is_release_requested.load(Ordering::SeqCst) {
+            // The lock waits for the writes in progress.
+            let directory = self.directory.write();
+            self.is_released.store(true, Ordering::Relaxed);
+            return directory.as_ref().map_or(Ok(()), |directory| directory.handle.unlock());
+        }
+        let handle = self.directory.read().as_ref().map(|directory| directory.handle.clone());
         handle.map_or(Ok(()), |handle| handle.lock())?;
         self.is_released.store(false, Ordering::Relaxed);
         Ok(())

@@ -67,7 +67,7 @@ pub struct SavedCache {
 
 impl Cache {
     /// Lets the next cache in this storage restore the entries. May block, for one small write.
-    pub fn save(&self, StoreVersion { log_id, nonce }: StoreVersion) {
+    pub fn save(&self, version @ StoreVersion { log_id, nonce }: StoreVersion) {
         let (segment_blocks, segment_count) =
             (self.tables.layout.segment_blocks, self.allocator.lock().get_used_count());
         let mut header =
@@ -77,13 +77,21 @@ impl Cache {
             header.secret_count += 1;
         }
         header.checksum = header.compute_checksum(&self.store_name);
-        if let Err(error) = self.storage.write(HEADER_POSITION, &mut [IoSlice::new(bytes_of(&header))])
+        match self.storage.write(HEADER_POSITION, &mut [IoSlice::new(bytes_of(&header))]) {
             // A storage that was released was saved then.
-            && error.kind() != std::io::ErrorKind::ResourceBusy
-        {
-            self.write_error_count.fetch_add(1, Relaxed);
-            tracing::warn!(%error, "cannot save the cache");
+            Err(error) if error.kind() == std::io::ErrorKind::ResourceBusy => return,
+            Err(error) => {
+                self.write_error_count.fetch_add(1, Relaxed);
+                tracing::warn!(%error, "cannot save the cache");
+            }
+            Ok(()) => {}
         }
+        *self.saved_version.lock() = Some(version);
+    }
+
+    /// Returns the version in the header, if this cache has saved one.
+    pub fn get_saved_version(&self) -> Option<StoreVersion> {
+        *self.saved_version.lock()
     }
 
     /// Returns what an earlier cache saved, if its header is intact. Call it once, before any insert. May block.

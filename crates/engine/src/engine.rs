@@ -1,6 +1,7 @@
 //! One host's engine: the construction of its components, their supervision, and its shutdown.
 
 mod admission;
+mod host_name;
 mod log_servers;
 mod log_stores;
 mod metrics;
@@ -168,6 +169,7 @@ impl Engine {
             async { key_store.await.transpose() },
             async { Ok(!config.log_servers.is_empty() && descriptors.has_log_server_marker().await) },
             log_stores::probe_log_stores(&own_log_stores),
+            Box::pin(host_name::check_host_name(&config, &descriptors)),
             admission::check_bucket(&config, &gate, &descriptors)
         )?;
         let server_pool =

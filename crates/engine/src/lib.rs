@@ -23,7 +23,7 @@ mod tenants;
 mod util;
 
 pub use bucket::{ContentVersion, ExportId, LogStoreConnector};
-pub use config::{EngineConfig, GcConfig, IndexConfig, SERVER_LEASE_DURATION, StartKind};
+pub use config::{EngineConfig, GcConfig, IndexConfig, NameCheck, SERVER_LEASE_DURATION, StartKind};
 pub use disk::{Disk, DiskDetails, DiskInfo, DiskStatus, ParentInfo};
 pub use engine::{Dependencies, Engine};
 pub use error::{EngineError, HolderInfo};

@@ -12,5 +12,5 @@ mod server;
 mod state;
 
 pub use file::{FileOptions, execute_request};
-pub use mount::{MountClient, MountService, Owner};
+pub use mount::{MountClient, MountService, Owner, has_mount_point};
 pub use server::{OpenBarrier, Server, Session};

@@ -165,6 +165,7 @@ impl Daemon {
             log_servers: self.engine.list_log_servers().into_iter().map(describe_server).collect(),
             reason: None,
             error: error
+                .or_else(|| self.exports.describe_waiting_guests())
                 .or_else(|| self.engine.get_cache_error())
                 .or_else(|| self.engine.get_deletion_error())
                 .or_else(|| self.engine.tenants.keys.get_key_error())

@@ -135,6 +135,11 @@ pub trait Sockets: Send + Sync {
         Ok(())
     }
 
+    /// Removes what [`Self::preserve_journal`] has left, since the disk is served again.
+    async fn remove_saved_header(&self, _attachment_id: AttachmentId) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Succeeds too if there is no such journal.
     async fn remove_journal(&self, attachment_id: AttachmentId) -> anyhow::Result<()>;
 

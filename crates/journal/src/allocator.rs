@@ -156,6 +156,11 @@ impl Allocator {
         self.spare_indices.is_empty() && self.charged_count >= SMALL_SEGMENT_COUNT && self.budget.is_near_limit()
     }
 
+    /// Returns how many segments are in the list, reserved or being allocated.
+    pub fn get_used_count(&self) -> usize {
+        self.charged_count - self.spare_indices.len()
+    }
+
     pub fn free(&mut self, index: u32) {
         self.spare_indices.push(index);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wakedisk_format::{AttachmentId, ChangeSet, PackPosition};
 
-use crate::allocator::SMALL_SEGMENT_COUNT;
+use crate::allocator::{SMALL_SEGMENT_COUNT, get_segment_range};
 use crate::header::{State, create_header, load_header, store_metadata};
 use crate::segments::{Kind, NoSpace, SegmentList};
 use crate::{Budget, Change, JournalError, Preallocation, Reservation, SEGMENT_SIZE, Spill, Storage};
@@ -207,6 +207,26 @@ impl WriteJournal {
             let changes = spill.map(Change::Spill).into_iter().chain(Change::split_extents(extents));
             list.splice(0..count, Kind::Stored, generation, changes)
         });
+    }
+
+    /// Continues in `storage`, which is all zeros, and makes the former storage unusable. Returns false, and keeps the
+    /// former one, if `storage` has no space or segments are reserved.
+    pub fn move_to_storage(&mut self, mut storage: Box<dyn Storage>) -> bool {
+        let list = &mut self.list;
+        let copy_segment = |range: Range<usize>| {
+            let has_space = storage.allocate(range.clone());
+            has_space.then(|| storage.write(range.start, &list.storage.read_bytes(range.start, range.len()))).is_some()
+        };
+        let mut ranges = list.segments.iter().map(|segment| get_segment_range(segment.index));
+        if list.allocator.get_used_count() != list.segments.len() || !ranges.all(copy_segment) {
+            return false;
+        }
+        list.allocator.release_spare_segments(&mut *list.storage, usize::MAX);
+        // The former file may only have been renamed, and will lack later changes.
+        State { is_abandoned: true, ..list.state }.store(&mut *list.storage);
+        create_header(&mut *storage, self.attachment_id, &list.state, &self.metadata);
+        list.storage = storage;
+        true
     }
 
     /// Releases spare segments. It expects ten calls a second.

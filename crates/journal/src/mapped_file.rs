@@ -1,5 +1,6 @@
 //! The production [`Storage`]: a shared mapping of a file in tmpfs.
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -114,12 +115,17 @@ impl Mapping {
 
     fn grow_file(&self, min_size: usize) -> io::Result<()> {
         let _guard = self.growth_lock.lock();
-        let (file, size) = (File::options().write(true).open(&self.path)?, min_size.next_power_of_two());
-        if get_file_id(&file.metadata()?) != self.id.file_id {
+        if get_file_id(&fs::metadata(&self.path)?) != self.id.file_id {
             return Err(io::ErrorKind::NotFound.into());
         }
-        let size = size.clamp(self.get_file_size(), self.capacity);
-        file.set_len(size as u64).map(|()| self.file_size.store(size, Ordering::Release))
+        let size = min_size.next_power_of_two().clamp(self.get_file_size(), self.capacity);
+        let path = CString::new(self.path.as_os_str().as_encoded_bytes())?;
+        // SAFETY: `path` ends with a zero. Unlike `File::set_len`, this call needs no free descriptor.
+        if unsafe { libc::truncate(path.as_ptr(), size.strict_as()) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        self.file_size.store(size, Ordering::Release);
+        Ok(())
     }
 
     fn get_word(&self, offset: usize) -> &AtomicU64 {

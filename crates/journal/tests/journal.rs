@@ -297,6 +297,29 @@ fn file_grows_stays_locked_without_a_descriptor_and_is_refused_once_truncated() 
     }
 }
 
+#[test]
+fn moves_to_another_storage_only_with_space_and_without_a_reservation() {
+    let (first, second, budget) = (MemoryStorage::default(), MemoryStorage::default(), Budget::new(1 << 30));
+    second.set_id(StorageId { boot_id: 0, file_id: 2 });
+    let mut journal = create_journal(first.clone(), &budget);
+    append_blocks(&mut journal, 0..100, 1);
+    journal.record_cut();
+    let reservation = reserve_blocks(&mut journal, 0..100, 2);
+    assert!(!journal.move_to_storage(Box::new(MemoryStorage::default())));
+    assert!(journal.append_reservation(reservation));
+    journal.truncate(1);
+    let full = MemoryStorage::default();
+    full.set_full(true);
+    assert!(!journal.move_to_storage(Box::new(full)));
+    open_journal(first.take_snapshot()).unwrap();
+
+    assert!(journal.move_to_storage(Box::new(second.clone())));
+    append_blocks(&mut journal, 100..200, 3);
+    let expected = Changes::from_iter((0..200).map(|block| (block, if block < 100 { 2 } else { 3 })));
+    assert_eq!(read_generations(&open_journal(second.take_snapshot()).unwrap()), [(2, expected)].into());
+    assert!(matches!(open_journal(first), Err(JournalError::Abandoned)));
+}
+
 fn reserve_blocks(journal: &mut WriteJournal, blocks: std::ops::Range<u64>, value: u32) -> Reservation {
     let blocks = encode_blocks(&blocks.map(|block| (block, value)).collect());
     let mut reservation = journal.reserve_changes(blocks.len()).unwrap();

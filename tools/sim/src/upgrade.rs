@@ -96,7 +96,7 @@ impl Upgrade {
     async fn send_disks(self: Arc<Self>, target: HandoverTarget, sender: mpsc::UnboundedSender<MovedDisk>) {
         self.predecessor.stop_listening();
         let exports = self.predecessor.get_daemon().exports.clone();
-        exports.set_draining(true);
+        exports.set_handing_over(true);
         let successor = self.successor.process.clone();
         let moves = exports.run_on_exports(move |exports, export| {
             let (target, sender, successor) = (target.clone(), sender.clone(), successor.clone());
@@ -146,7 +146,7 @@ impl Upgrade {
         };
         world.recorder.record_event(event, &predecessor.name);
         if successor.process.is_crashed() {
-            predecessor.get_daemon().exports.set_draining(false);
+            predecessor.get_daemon().exports.set_handing_over(false);
         } else if !is_complete {
             let (engine, log) = (successor.get_engine().clone(), self.log.clone());
             successor.process.run(async move { engine.recover_receiving_log(&log).await }).await;

@@ -129,3 +129,20 @@ fn returns_no_wrong_block_and_refills_after_damage_to_saved_files() {
     }
     assert!((1..60 * 128).contains(&hit_count), "hit_count={hit_count}");
 }
+
+#[test]
+fn release_that_ends_after_its_withdrawal_leaves_the_cache_writable() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Arc::new(FileStorage::new(directory.path(), CAPACITY));
+    storage.open_directory().unwrap();
+    let cache = Arc::new(Cache::with_storage(storage.clone(), CAPACITY));
+    storage.set_release_requested(true);
+    storage.update_directory_lock().unwrap();
+    drop(open_cache(directory.path(), CAPACITY).unwrap());
+    storage.set_release_requested(false);
+    // The second call stands for that of an earlier request, which a stalled device has delayed.
+    (0..2).for_each(|_| storage.update_directory_lock().unwrap());
+    insert_frames(&cache, 1, 0..4, 3);
+    assert_eq!(count_hits(&cache, 1, 0..4, 3), 4);
+    assert!(open_cache(directory.path(), CAPACITY).is_err());
+}

@@ -84,6 +84,11 @@ impl Disk {
         self.state.lock().layers.journal.is_some()
     }
 
+    /// See [`WriteJournal::move_to_storage`]. Also returns false if the disk has no journal.
+    pub fn move_journal(&self, storage: Box<dyn Storage>) -> bool {
+        self.state.lock().layers.journal.as_mut().is_some_and(|journal| journal.move_to_storage(storage))
+    }
+
     pub fn set_journal_metadata(&self, metadata: Vec<u8>) {
         if let Some(journal) = &mut self.state.lock().layers.journal {
             journal.set_metadata(metadata);

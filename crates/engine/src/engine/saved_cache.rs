@@ -42,7 +42,9 @@ pub(super) async fn persist_cache(
     loop {
         let (log_id, used_bytes) =
             (logs.wait_for_active().await.id.into(), fetcher.cache().get_statistics().used_bytes);
-        if is_finalized() && std::mem::replace(&mut saved_bytes, used_bytes) != used_bytes {
+        // A hand-over that has failed leaves a nonce that no later process knows.
+        let is_replaced = fetcher.cache().get_saved_version().is_some_and(|version| version.nonce != RUNNING_NONCE);
+        if is_finalized() && (std::mem::replace(&mut saved_bytes, used_bytes) != used_bytes || is_replaced) {
             fetcher.update_cache(move |cache| cache.save(StoreVersion { log_id, nonce: RUNNING_NONCE })).await;
         }
         tokio::time::sleep(SAVE_INTERVAL).await;

@@ -35,6 +35,10 @@ impl MountClient {
         Self { socket_path, server_timeout, service_command: Mutex::new(service_command) }
     }
 
+    pub fn get_socket_path(&self) -> &std::path::Path {
+        &self.socket_path
+    }
+
     /// Fails unless the service can mount files.
     pub async fn check_support(&self) -> anyhow::Result<()> {
         self.send_request(Request::CheckSupport).await.map(|((), _)| ())

@@ -53,6 +53,11 @@ pub fn get_file_type(path: &Path) -> Option<FileType> {
     status.ok().map(|status| FileType::from_raw_mode(status.stx_mode.into()))
 }
 
+/// Returns whether `path` exists, without a request to the server of a file that is mounted there.
+pub fn has_mount_point(path: &Path) -> bool {
+    get_file_type(path).is_some()
+}
+
 pub fn is_mounted(path: &Path) -> bool {
     get_file_type(path) == Some(FileType::RegularFile)
 }

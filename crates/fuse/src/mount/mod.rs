@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use wakedisk_export::SharedFd;
 
 pub use self::client::MountClient;
+pub use self::kernel::has_mount_point;
 pub use self::service::MountService;
 use crate::state::StateFile;
 

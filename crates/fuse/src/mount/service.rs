@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::AsyncReadExt;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
 use wakedisk_export::{receive_message, send_message};
 
 use super::{HeldFile, OpenedFile, Reply, Request, kernel};
@@ -28,6 +29,8 @@ const MAX_NAME_LENGTH: usize = 64;
 pub struct MountService {
     directory: PathBuf,
     files: Mutex<HashMap<PathBuf, Entry>>,
+    clients: TaskTracker,
+    shutdown: CancellationToken,
 }
 
 struct Entry {
@@ -41,30 +44,40 @@ struct Entry {
 impl MountService {
     /// Mounts files in `directory`, to which no less privileged user may write.
     pub fn new(directory: PathBuf) -> Arc<Self> {
-        Arc::new(Self { directory, files: Mutex::default() })
+        Arc::new(Self {
+            directory,
+            files: Mutex::default(),
+            clients: TaskTracker::new(),
+            shutdown: CancellationToken::new(),
+        })
     }
 
-    /// Serves the clients of `listener` until it is idle.
+    /// Serves the clients of `listener` until it is idle. If this is cancelled, the accepted ones continue.
     pub async fn serve_clients(self: &Arc<Self>, listener: &UnixListener) {
-        let (mut clients, mut idle_timeout) = (JoinSet::new(), FIRST_CLIENT_TIMEOUT);
+        self.clients.close();
+        let mut idle_timeout = if self.clients.is_empty() { FIRST_CLIENT_TIMEOUT } else { IDLE_TIMEOUT };
         loop {
             tokio::select! {
                 result = listener.accept() => match result {
-                    Ok((stream, _)) => drop(clients.spawn(self.clone().serve_client(stream))),
+                    Ok((stream, _)) => {
+                        self.clients.spawn(self.shutdown.clone().run_until_cancelled_owned(self.clone().serve_client(stream)));
+                        idle_timeout = IDLE_TIMEOUT;
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
-                Some(_) = clients.join_next() => idle_timeout = IDLE_TIMEOUT,
-                () = tokio::time::sleep(idle_timeout), if clients.is_empty() => return,
+                () = self.clients.wait().then(|()| tokio::time::sleep(idle_timeout)) => return,
             }
         }
     }
 
-    /// Ends the service, which must have closed its listener at `socket_path`. If a supervisor still listens there, the files wait
+    /// Ends the service, which must have closed its listener at `socket_path`. If a supervisor or another service listens there, the files wait
     /// in that socket's queue for the next service. Otherwise removes those that have no server.
     pub async fn release_files(&self, socket_path: Option<&Path>) {
+        self.shutdown.cancel();
+        self.clients.wait().await;
         let files = self
             .files
             .lock()
@@ -165,7 +178,7 @@ impl MountService {
 
     fn hold_file(&self, name: &str, file: HeldFile, timeout_seconds: u64, watcher: DropGuard) -> anyhow::Result<bool> {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
-        let exists = kernel::get_file_type(&path).is_some();
+        let exists = kernel::has_mount_point(&path);
         if exists {
             files.insert(path, Entry { file, has_lease: true, timeout_seconds, _watcher: watcher });
         }

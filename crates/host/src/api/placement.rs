@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use wakedisk_api::{ApiError, Attachment, ErrorKind, ErrorReason, Host, HostState, WakeRequest};
-use wakedisk_engine::{DiskInfo, DiskName, EngineError, HostInfo, LogId, TakeoverInfo};
+use wakedisk_engine::{DiskInfo, DiskName, EngineError, HolderInfo, HostInfo, LogId, TakeoverInfo};
 
 use crate::cluster::host_directory::DEAD_HOST_RETENTION;
 use crate::cluster::peers::PROBE_TIMEOUT;
@@ -268,6 +268,13 @@ impl Daemon {
             });
         }
         Err(error.expect("the loop ran"))
+    }
+
+    /// Returns the other host that has the name of `former` and another log, and that log.
+    pub async fn find_restarted_host(&self, former: &HolderInfo) -> Option<(Host, LogId)> {
+        let mut hosts = self.list_registered_hosts(MAX_LISTING_AGE).await.ok()?;
+        hosts.retain(|info| info.name == former.host_name && info.log_id != former.log_id && info.name != self.name);
+        self.probe_logs_once(&hosts).await.filter(|(host, _)| host.state != HostState::Unreachable)
     }
 
     /// Returns the URLs at which another host with this host's name answers.

@@ -1,6 +1,8 @@
 //! The exports of one host, and the operations that open and close them.
 
+mod mode;
 mod sleep;
+mod waiting_guests;
 mod wake;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,7 @@ use wakedisk_engine::{AttachmentId, Disk, DiskId, DiskInfo, DiskName, Engine, Lo
 use wakedisk_journal::{Budget, MAX_METADATA_SIZE};
 use wakedisk_store::Environment;
 
+pub use self::waiting_guests::find_guest;
 use crate::cluster::cordon::Cordon;
 use crate::config::DaemonConfig;
 use crate::error::{HostError, HostResult};
@@ -53,7 +56,7 @@ pub struct Exports {
     pub environment: Arc<dyn Environment>,
     /// Makes every API request time out. A stop cancels it if it has no export left, and still waits for a disk's lock.
     pub are_requests_expired: CancellationToken,
-    drain_changed: tokio::sync::Notify,
+    mode: tokio::sync::watch::Sender<mode::Mode>,
     pub metrics: Arc<Metrics>,
     /// Those of the attachments that this host has recently put to sleep.
     final_totals: Cache<AttachmentId, IoTotals>,
@@ -69,7 +72,6 @@ struct State {
     disk_locks: BTreeMap<DiskName, Arc<tokio::sync::Mutex<()>>>,
     /// Wakes that were admitted and have no export yet.
     pending_wake_count: usize,
-    is_shutting_down: bool,
     /// Why the latest check of `sockets` failed.
     socket_error: Option<String>,
 }
@@ -114,7 +116,7 @@ impl Exports {
             sockets,
             environment,
             metrics,
-            drain_changed: tokio::sync::Notify::new(),
+            mode: Default::default(),
             are_requests_expired: CancellationToken::new(),
             cordon: Arc::default(),
             rate_quotas: RateQuotas::default(),
@@ -350,31 +352,6 @@ impl Exports {
             Ok(info)
         });
         resize.await
-    }
-
-    pub fn set_draining(&self, is_draining: bool) {
-        // The lock orders this with `admit_wake`.
-        let state = self.state.lock();
-        self.engine.set_draining(is_draining || state.is_shutting_down);
-        self.drain_changed.notify_waiters();
-        tracing::info!(is_draining, "drain state changed");
-    }
-
-    pub async fn wait_until_not_draining(&self) {
-        loop {
-            let drain_changed = self.drain_changed.notified();
-            if !self.engine.is_draining() {
-                return;
-            }
-            drain_changed.await;
-        }
-    }
-
-    /// Refuses wakes from now on.
-    pub fn begin_shutdown(&self) {
-        let mut state = self.state.lock();
-        state.is_shutting_down = true;
-        self.engine.set_draining(true);
     }
 
     /// Runs `operation` concurrently on every export, including those of wakes that have already been admitted.

@@ -1,6 +1,7 @@
 //! The production [`GuestSocket`] of the protocol `file`.
 
-use std::fs;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +16,7 @@ use wakedisk_fuse::{FileOptions, MountClient, Owner, Server, Session};
 
 use crate::export::access::allow_search;
 use crate::export::descriptor_shortage::retry_during_shortage;
+use crate::export::mount_service::MountServices;
 use crate::export::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::runtime::GUEST_EXECUTOR;
 use crate::sockets::{DetachedSocket, GuestSocket, OpenBarrier, SocketOptions};
@@ -26,6 +28,7 @@ pub struct FileExport {
     directory: Arc<SocketDirectory>,
     mounts: Arc<MountClient>,
     attachment_id: AttachmentId,
+    user_id: Option<u32>,
     device: Arc<dyn BlockDevice>,
     options: FileOptions,
     path: PathBuf,
@@ -64,27 +67,48 @@ impl FileExport {
     /// Continues `predecessor`, or the file that an earlier process has left, or else mounts a new one.
     pub async fn bind(
         directory: Arc<SocketDirectory>,
-        mounts: Arc<MountClient>,
+        services: &Arc<MountServices>,
         attachment_id: AttachmentId,
         device: Arc<dyn BlockDevice>,
         SocketOptions { user_id, is_mappable, .. }: SocketOptions,
         predecessor: Option<Session>,
     ) -> anyhow::Result<Self> {
-        let create_files = || directory.run_job(move |directory| create_files(directory, attachment_id, user_id));
-        let session = match predecessor {
-            // The predecessor has created the files.
-            Some(session) => session,
-            None => {
-                retry_during_shortage("create a marker", create_files).await?;
-                open_session(&mounts, attachment_id).await?
-            }
+        let is_adoption = predecessor.is_some();
+        let prepare_files = || {
+            let services = services.clone();
+            directory.run_job(move |directory| {
+                let mounts = services.find_client(directory, attachment_id)?;
+                match create_files(directory, attachment_id, user_id, &mounts) {
+                    Err(error) if !is_adoption => Err(error),
+                    _ => Ok(mounts),
+                }
+            })
         };
-        let user_id = user_id.unwrap_or_else(|| rustix::process::geteuid().as_raw());
-        let owner = Owner { user_id, group_id: rustix::process::getegid().as_raw() };
+        let mounts = match retry_during_shortage("create a marker", prepare_files).await {
+            // A connected guest needs no marker.
+            Err(_) if is_adoption => services.get_default_client(),
+            result => result?,
+        };
+        let session = match predecessor {
+            Some(session) => session,
+            None => open_session(&mounts, attachment_id).await?,
+        };
+        let owner_id = user_id.unwrap_or_else(|| rustix::process::geteuid().as_raw());
+        let owner = Owner { user_id: owner_id, group_id: rustix::process::getegid().as_raw() };
         let options = FileOptions { owner, is_mappable };
         let server = start_server(session, &mounts, &device, options)?;
         let (path, is_mount_released) = (server.path().to_owned(), false.into());
-        Ok(Self { directory, mounts, attachment_id, device, options, path, server: server.into(), is_mount_released })
+        Ok(Self {
+            directory,
+            mounts,
+            attachment_id,
+            user_id,
+            device,
+            options,
+            path,
+            server: server.into(),
+            is_mount_released,
+        })
     }
 
     fn get_server(&self) -> Arc<Server> {
@@ -92,9 +116,17 @@ impl FileExport {
     }
 }
 
-fn create_files(directory: &SocketDirectory, attachment_id: AttachmentId, user_id: Option<u32>) -> anyhow::Result<()> {
+fn create_files(
+    directory: &SocketDirectory,
+    attachment_id: AttachmentId,
+    user_id: Option<u32>,
+    mounts: &MountClient,
+) -> anyhow::Result<()> {
     let path = directory.get_file_path(attachment_id, MOUNT_EXTENSION);
-    fs::write(&path, "").with_context(|| format!("cannot write {}", path.display()))?;
+    let context = || format!("cannot write {}", path.display());
+    let file = File::options().write(true).create(true).truncate(false).open(&path).with_context(context)?;
+    // On a full filesystem the marker stays empty, which stands for the configured service.
+    drop(file.write_all_at(mounts.get_socket_path().as_os_str().as_encoded_bytes(), 0));
     // The file of a mount service that the daemon has started is below this directory.
     user_id.map_or(Ok(()), |_| allow_search(directory.path()))
 }
@@ -110,6 +142,11 @@ impl GuestSocket for FileExport {
     }
 
     async fn restore_file(self: Arc<Self>) -> anyhow::Result<()> {
+        let this = self.clone();
+        let restore_marker = move |directory: &SocketDirectory| {
+            directory.restore().and_then(|()| create_files(directory, this.attachment_id, this.user_id, &this.mounts))
+        };
+        self.directory.run_job(restore_marker).await?;
         let Err(error) = self.mounts.check_mount(&self.attachment_id.to_string()).await else {
             ensure!(!self.get_server().has_ended(), "the connection of {} was aborted", self.path.display());
             return Ok(());

@@ -12,21 +12,17 @@ use wakedisk_fuse::MountClient;
 /// Most resumptions end within this time, and need no lease of their own.
 const LEASE_DELAY: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub struct FileLeases {
-    mounts: Arc<MountClient>,
     /// Each ends the task that has the lease.
     tasks: Mutex<BTreeMap<AttachmentId, DropGuard>>,
 }
 
 impl FileLeases {
-    pub fn new(mounts: Arc<MountClient>) -> Self {
-        Self { mounts, tasks: Mutex::default() }
-    }
-
     /// Holds the file of `attachment_id`, which no process serves, until [`Self::release_file`]. Idempotent.
-    pub fn hold_file(&self, attachment_id: AttachmentId) {
+    pub fn hold_file(&self, attachment_id: AttachmentId, mounts: Arc<MountClient>) {
         self.tasks.lock().entry(attachment_id).or_insert_with(|| {
-            let (mounts, release) = (self.mounts.clone(), CancellationToken::new());
+            let release = CancellationToken::new();
             tokio::spawn(release.clone().run_until_cancelled_owned(async move {
                 let _lease = loop {
                     tokio::time::sleep(LEASE_DELAY).await;
@@ -60,10 +56,10 @@ mod privileged {
         let service = wakedisk_fuse::MountService::new(directory.path().join("files"));
         tokio::spawn(async move { service.serve_clients(&listener).await });
         let mounts = Arc::new(MountClient::new(socket_path, None, server_timeout));
-        let (leases, ids) = (FileLeases::new(mounts.clone()), [1, 2].map(AttachmentId::from));
+        let (leases, ids) = (FileLeases::default(), [1, 2].map(AttachmentId::from));
         for id in ids {
             drop(mounts.open_session(&id.to_string()).await.unwrap());
-            leases.hold_file(id);
+            leases.hold_file(id, mounts.clone());
         }
         leases.release_file(ids[1]);
         while mounts.check_mount(&ids[1].to_string()).await.is_ok() {

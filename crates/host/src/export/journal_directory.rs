@@ -11,7 +11,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -92,8 +92,12 @@ impl JournalDirectory {
         Ok(remove_linked_directory(&self.get_path())?)
     }
 
+    fn get_journal_path(&self, id: AttachmentId) -> Option<PathBuf> {
+        Some(self.find_directory()?.join(format!("{id}.{JOURNAL_EXTENSION}")))
+    }
+
     fn find_journal_path(&self, id: AttachmentId) -> Option<PathBuf> {
-        Some(self.find_directory()?.join(format!("{id}.{JOURNAL_EXTENSION}"))).filter(|path| path.is_file())
+        self.get_journal_path(id).filter(|path| path.is_file())
     }
 
     fn get_saved_header_path(&self, id: AttachmentId) -> PathBuf {
@@ -111,13 +115,19 @@ impl JournalDirectory {
 
     pub fn open_journal(&self, id: AttachmentId, capacity: usize) -> anyhow::Result<Option<MappedFile>> {
         self.restore_saved_header(id)?;
-        let Some(path) = self.find_journal_path(id) else { return Ok(None) };
-        let result = MappedFile::open(&path, capacity, self.boot_id);
-        result.map(Some).with_context(|| format!("cannot open and lock {}", path.display()))
+        let Some(path) = self.get_journal_path(id) else { return Ok(None) };
+        match MappedFile::open(&path, capacity, self.boot_id) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => Ok(None),
+            result => result.map(Some).with_context(|| format!("cannot open and lock {}", path.display())),
+        }
     }
 
     pub fn remove_journal(&self, id: AttachmentId) -> anyhow::Result<()> {
-        Ok(self.remove_mapped_files(id).and_then(|()| remove_file(&self.get_saved_header_path(id)))?)
+        Ok(self.remove_mapped_files(id).and_then(|()| self.remove_saved_header(id))?)
+    }
+
+    pub fn remove_saved_header(&self, id: AttachmentId) -> io::Result<()> {
+        remove_file(&self.get_saved_header_path(id))
     }
 
     /// Leaves a saved header.
@@ -153,11 +163,11 @@ impl JournalDirectory {
         }
     }
 
-    /// Replaces a saved header by a journal without changes, which matches only the head of a suspended disk.
+    /// Creates from a saved header a journal without changes, which matches only the head of a suspended disk. The header
+    /// stays until the disk is served, since this process may end before that, with its container.
     fn restore_saved_header(&self, id: AttachmentId) -> anyhow::Result<()> {
         let path = self.get_saved_header_path(id);
-        if self.find_journal_path(id).is_some_and(|path| is_initialized(&path)) {
-            drop(remove_file(&path));
+        if self.find_journal_path(id).map_or(Ok(false), |path| is_initialized(&path))? {
             return Ok(());
         }
         let text = match fs::read(&path) {
@@ -181,12 +191,12 @@ impl JournalDirectory {
                 tracing::warn!(path = %path.display(), "the file is damaged or from another boot, and resumes no disk")
             }
         }
-        Ok(remove_file(&path)?)
+        Ok(())
     }
 }
 
 /// Returns false for a journal whose creation was interrupted.
-fn is_initialized(path: &Path) -> bool {
+fn is_initialized(path: &Path) -> io::Result<bool> {
     let mut signature = [0; 8];
-    File::open(path).and_then(|mut file| io::Read::read_exact(&mut file, &mut signature)).is_ok() && signature != [0; 8]
+    File::open(path)?.read_at(&mut signature, 0).map(|_| signature != [0; 8])
 }

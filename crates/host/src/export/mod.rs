@@ -10,6 +10,7 @@ mod file_export;
 mod file_leases;
 pub mod handover;
 mod journal_directory;
+pub mod journal_restoration;
 pub mod limiter;
 mod metered_device;
 pub mod mount_service;
@@ -22,6 +23,7 @@ pub mod unix_sockets;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -60,6 +62,8 @@ pub struct Export {
     phase: Mutex<Phase>,
     /// Locked during an announcement, so that a resize can wait for its own.
     announced_size: Mutex<u64>,
+    /// As of the latest check.
+    is_journal_deleted: AtomicBool,
 }
 
 impl Export {
@@ -85,11 +89,17 @@ impl Export {
             socket,
             phase: Mutex::new(Phase::Serving),
             announced_size,
+            is_journal_deleted: false.into(),
         })
     }
 
     pub fn disk(&self) -> &Arc<Disk> {
         &self.device.disk
+    }
+
+    /// Returns whether the guest could continue after a crash at this moment.
+    pub fn is_protected(&self) -> bool {
+        self.disk().has_complete_journal() && !self.is_journal_deleted.load(Ordering::Relaxed)
     }
 
     pub fn get_phase(&self) -> Phase {

@@ -18,8 +18,7 @@ const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Makes every completed write durable, suspends every disk and retires the host.
 pub async fn shut_down(exports: &Arc<Exports>) -> anyhow::Result<()> {
-    // A process that has handed its disks over is draining, and its successor's log is active.
-    let has_no_successor = !exports.engine.is_draining();
+    let has_no_successor = !exports.get_mode().is_handing_over;
     exports.begin_shutdown();
     let mut skipped_exports = exports.list_exports();
     let mut failure_count = 0;

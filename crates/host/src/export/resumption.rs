@@ -27,8 +27,6 @@ enum Failure {
     Postponed(String),
     /// The same, until the key of the disk's tenant is available.
     MissingKey(String),
-    /// The journal stays for another process.
-    Skipped(String),
 }
 
 /// Lists the journals that this process is not using. The result returns once each has had one attempt, or waits for
@@ -57,12 +55,16 @@ async fn resume_with_retries(exports: Arc<Exports>, attachment_id: AttachmentId,
             break;
         }
         exports.postponement_causes.lock().insert(attachment_id, error);
-        if delay > FIRST_RETRY_DELAY * 8 || exports.engine.is_draining() {
+        if delay > FIRST_RETRY_DELAY * 8 || !exports.get_mode().allows_resumption() {
             is_in_background.cancel();
         }
         tokio::time::sleep(delay).await;
         delay = (delay * 2).min(MAX_RETRY_DELAY);
-        exports.wait_until_not_draining().await;
+        exports.wait_for_mode(|mode| mode.allows_resumption()).await;
+        // A drain may have cancelled it.
+        if !exports.pending_resumptions.lock().contains(&attachment_id) {
+            break;
+        }
     }
     exports.pending_resumptions.lock().remove(&attachment_id);
     exports.postponement_causes.lock().remove(&attachment_id);
@@ -82,7 +84,6 @@ async fn run_attempt(
         Ok(()) => Ok(()),
         Err(Failure::Postponed(cause)) => Err(HostError::new(ErrorKind::Busy, cause)),
         Err(Failure::MissingKey(cause)) => Err(HostError::new(ErrorKind::KeyUnavailable, cause)),
-        Err(Failure::Skipped(cause)) => Err(HostError::new(ErrorKind::Conflict, cause)),
         Err(Failure::Refused(error)) => {
             exports.remove_attachment(attachment_id).await;
             exports.metrics.refused_resumptions.inc();
@@ -97,7 +98,7 @@ pub async fn find_journal_disk(exports: &Exports, attachment_id: AttachmentId) -
     let description = journal.and_then(|journal| serde_json::from_slice::<ExportDescription>(journal.metadata()).ok());
     match description {
         Some(ExportDescription { disk, store, .. }) if store != exports.config.store_name => {
-            // As after an attempt, the journal stays for another process.
+            // The journal stays for another process.
             exports.pending_resumptions.lock().remove(&attachment_id);
             tracing::warn!(%attachment_id, disk, store, "the write journal belongs to another store");
             Ok(None)
@@ -113,11 +114,10 @@ pub async fn cancel_resumption(exports: &Exports, attachment_id: AttachmentId) {
     }
 }
 
-/// A drain or a shutdown that has begun would miss a disk that is opened now.
-fn check_not_draining(exports: &Exports) -> Result<(), Failure> {
-    match exports.engine.is_draining() {
-        true => Err(Failure::Postponed("the host is draining or shutting down".to_owned())),
-        false => Ok(()),
+fn check_mode(exports: &Exports) -> Result<(), Failure> {
+    match exports.get_mode().allows_resumption() {
+        true => Ok(()),
+        false => Err(Failure::Postponed("a drain, a hand-over or a shutdown is running".to_owned())),
     }
 }
 
@@ -142,13 +142,21 @@ pub(super) async fn open_journal(
     Ok(open.await.map_err(|error| error.to_string()))
 }
 
-/// Cancels `is_in_background` after `KEY_STORE_WAIT`.
+/// Cancels `is_in_background` after `KEY_STORE_WAIT`. Gives up for an operation that needs the lock of every disk.
 async fn wait_for_key_store(
     exports: &Exports,
     tenant: &TenantName,
     is_in_background: &CancellationToken,
 ) -> Result<(), EngineError> {
-    let mut read = std::pin::pin!(exports.engine.tenants.keys.preload_keys(tenant));
+    let mut read = std::pin::pin!(async {
+        tokio::select! {
+            biased;
+            result = exports.engine.tenants.keys.preload_keys(tenant) => result,
+            () = exports.wait_for_mode(|mode| !mode.allows_resumption()) => {
+                Err(EngineError::KeyUnavailable(format!("the key store has not answered for tenant {tenant}")))
+            }
+        }
+    });
     if let Ok(result) = tokio::time::timeout(KEY_STORE_WAIT, &mut read).await {
         return result;
     }
@@ -161,7 +169,7 @@ async fn attempt_resumption(
     attachment_id: AttachmentId,
     is_in_background: CancellationToken,
 ) -> Result<(), Failure> {
-    check_not_draining(exports)?;
+    check_mode(exports)?;
     if exports.list_exports().iter().any(|export| export.disk().attachment_id() == attachment_id) {
         return Ok(());
     }
@@ -171,7 +179,7 @@ async fn attempt_resumption(
     if store != exports.config.store_name {
         let own_store = &exports.config.store_name;
         let cause = format!("disk {disk} is in {store}, not in {own_store}: restart with that store to resume it");
-        return Err(Failure::Skipped(cause));
+        return Err(Failure::Postponed(cause));
     }
     let name: DiskName = disk.parse().map_err(refuse_journal)?;
     let tenant: Option<TenantName> = tenant.as_deref().map(str::parse).transpose().map_err(refuse_journal)?;
@@ -184,7 +192,7 @@ async fn attempt_resumption(
                 result.map_err(|error| Failure::MissingKey(format!("disk {name}: {error}")))?;
             }
             let _permit = exports.open_permits.acquire().await;
-            check_not_draining(&exports)?;
+            check_mode(&exports)?;
             let disk = exports.engine.resume_disk(&name, journal).await.map_err(|error| {
                 let cause = format!("disk {name}: {error}");
                 match error {
@@ -196,6 +204,8 @@ async fn attempt_resumption(
             let export = exports.open_export(disk, options, limits, ExportSource::Resumption(client)).await;
             export.map_err(postpone_resumption)?.device.add_earlier_totals(io_totals);
             exports.metrics.resumptions.inc();
+            // A header that remains matches no head once the guest has written.
+            drop(exports.sockets.remove_saved_header(attachment_id).await);
             Ok(())
         };
         Ok(resume.await)

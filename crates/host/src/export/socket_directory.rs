@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `ID.sock` | The socket |
 //! | `ID/sock` | The socket of another user. A bind mount of its directory stays valid across a restart |
-//! | `ID.mount` | Marks an attachment that may have a file, which the next daemon then removes |
+//! | `ID.mount` | Marks an attachment that may have a file, which the next daemon then removes. Has the path of its mount service's socket, unless it is of release 0.5.0 |
 //! | `files/ID` | That file, if the daemon starts the mount service itself |
 //! | `journals`, `ID.resume` | See [`crate::export::journal_directory`] |
 

@@ -11,14 +11,13 @@ use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
-use wakedisk_fuse::MountClient;
 use wakedisk_journal::Storage;
 
 use crate::export::access::{grant_access, resolve_user};
 use crate::export::descriptor_shortage::retry_during_shortage;
 use crate::export::file_export::{FileExport, remove_mount};
 use crate::export::file_leases::FileLeases;
-use crate::export::mount_service::create_mount_client;
+use crate::export::mount_service::MountServices;
 use crate::export::socket_directory::{MOUNT_EXTENSION, SocketDirectory};
 use crate::runtime::GUEST_EXECUTOR;
 use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, SocketOptions, Sockets};
@@ -40,7 +39,7 @@ fn compute_max_concurrent_opens(descriptor_limit: u64) -> usize {
 #[derive(Clone)]
 pub struct UnixSockets {
     directory: Arc<SocketDirectory>,
-    mounts: Arc<MountClient>,
+    services: Arc<MountServices>,
     leases: Arc<FileLeases>,
 }
 
@@ -48,8 +47,8 @@ impl UnixSockets {
     /// Without `mount_socket`, starts a mount service when a file needs one.
     pub fn new(directory: SocketDirectory, mount_socket: Option<PathBuf>) -> Self {
         LazyLock::force(&GUEST_EXECUTOR);
-        let mounts = Arc::new(create_mount_client(directory.path(), mount_socket));
-        Self { directory: Arc::new(directory), leases: Arc::new(FileLeases::new(mounts.clone())), mounts }
+        let services = Arc::new(MountServices::new(directory.path(), mount_socket));
+        Self { directory: Arc::new(directory), leases: Arc::default(), services }
     }
 
     /// Starts to remove the files of a killed daemon, in case its mount service was killed too, and holds those that
@@ -57,11 +56,11 @@ impl UnixSockets {
     pub fn remove_stale_mounts(&self) -> anyhow::Result<()> {
         let ids = self.directory.list_files(MOUNT_EXTENSION)?;
         for id in ids {
-            if !self.directory.has_unresumable_mount(id) {
-                self.leases.hold_file(id);
+            let (directory, mounts) = (self.directory.clone(), self.services.find_client(&self.directory, id)?);
+            if !directory.has_unresumable_mount(id) {
+                self.leases.hold_file(id, mounts);
                 continue;
             }
-            let Self { directory, mounts, .. } = self.clone();
             tokio::spawn(async move {
                 if let Err(error) = remove_mount(&directory, &mounts, id).await {
                     tracing::warn!(%id, error = format!("{error:#}"), "cannot remove the file of an earlier process");
@@ -89,7 +88,7 @@ impl Sockets for UnixSockets {
     async fn check_protocol(&self, protocol: Protocol) -> anyhow::Result<()> {
         match protocol {
             Protocol::Nbd | Protocol::VhostUserBlk => Ok(()),
-            Protocol::File => self.mounts.check_support().await.context(
+            Protocol::File => self.services.get_default_client().check_support().await.context(
                 "protocol file needs FUSE, and either a mount service at --mount-socket or a daemon that may mount",
             ),
             Protocol::BlockDevice => bail!(
@@ -114,8 +113,8 @@ impl Sockets for UnixSockets {
         if options.protocol == Protocol::File {
             self.leases.release_file(id);
             let session = if let Some(DetachedSocket::File(session)) = predecessor { session } else { None };
-            let Self { directory, mounts, .. } = self.clone();
-            return Ok(Arc::new(FileExport::bind(directory, mounts, id, device, options, session).await?));
+            let export = FileExport::bind(self.directory.clone(), &self.services, id, device, options, session);
+            return Ok(Arc::new(export.await?));
         }
         let run_bind_job = |predecessor| {
             let (sockets, disk, device) = (self.clone(), disk.clone(), device.clone());
@@ -128,6 +127,10 @@ impl Sockets for UnixSockets {
             retry_during_shortage("create a socket", || run_bind_job(None)).await
         };
         Ok(Arc::new(result?))
+    }
+
+    async fn remove_saved_header(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
+        self.run_job(move |directory| Ok(directory.journals.remove_saved_header(attachment_id)?)).await
     }
 
     fn get_max_concurrent_opens(&self) -> usize {
@@ -151,15 +154,17 @@ impl Sockets for UnixSockets {
         capacity: usize,
     ) -> anyhow::Result<Option<Box<dyn Storage>>> {
         let open_file = || {
+            let services = self.services.clone();
             self.run_job(move |directory| {
                 let has_mount = directory.get_file_path(attachment_id, MOUNT_EXTENSION).exists();
-                Ok((directory.journals.open_journal(attachment_id, capacity)?, has_mount))
+                let mounts = has_mount.then(|| services.find_client(directory, attachment_id)).transpose()?;
+                Ok((directory.journals.open_journal(attachment_id, capacity)?, mounts))
             })
         };
-        let (file, has_mount) = retry_during_shortage("open a write journal", open_file).await?;
+        let (file, mounts) = retry_during_shortage("open a write journal", open_file).await?;
         // The journal's lock shows that no process serves the file.
-        if has_mount && file.is_some() {
-            self.leases.hold_file(attachment_id);
+        if let Some(mounts) = mounts.filter(|_| file.is_some()) {
+            self.leases.hold_file(attachment_id, mounts);
         }
         Ok(file.map(|file| Box::new(file) as _))
     }
@@ -186,14 +191,15 @@ impl Sockets for UnixSockets {
     }
 
     async fn release_attachment(&self, attachment_id: AttachmentId) -> anyhow::Result<()> {
+        let services = self.services.clone();
         let remove_files = self.run_job(move |directory| {
-            directory.remove_attachment_files(attachment_id).map(|()| directory.has_unresumable_mount(attachment_id))
+            directory.remove_attachment_files(attachment_id)?;
+            let has_mount = directory.has_unresumable_mount(attachment_id);
+            has_mount.then(|| services.find_client(directory, attachment_id)).transpose()
         });
-        if !remove_files.await? {
-            return Ok(());
-        }
+        let Some(mounts) = remove_files.await? else { return Ok(()) };
         self.leases.release_file(attachment_id);
-        remove_mount(&self.directory, &self.mounts, attachment_id).await
+        remove_mount(&self.directory, &mounts, attachment_id).await
     }
 }
 

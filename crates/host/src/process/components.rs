@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use wakedisk_cache::{Cache, FileStorage, StoreVersion};
-use wakedisk_engine::StartKind;
+use wakedisk_engine::{NameCheck, StartKind};
 use wakedisk_export::SharedFd;
 use wakedisk_store::{S3Backend, SystemEnvironment};
 
@@ -48,11 +48,11 @@ pub async fn start_daemon(
         Some(resources) => SocketDirectory::inherit(&settings.socket_dir, &resources.directory_lock)?,
         None => SocketDirectory::open(&settings.socket_dir)?,
     };
-    if inherited.is_some() {
-        engine.start_kind = StartKind::Upgrade;
-    } else if !directory.list_journals()?.is_empty() {
-        engine.start_kind = StartKind::Restart;
-    }
+    (engine.start_kind, engine.name_check) = match inherited {
+        Some(resources) => (StartKind::Upgrade, NameCheck::UnlessNameOf(resources.cache_version.0.into())),
+        None if directory.list_journals()?.is_empty() => (StartKind::WithoutGuests, NameCheck::Always),
+        None => (StartKind::Restart, NameCheck::Never),
+    };
     let key_store = settings
         .encryption
         .load_key_store(&backend, &settings.store, store_options, engine.has_waiting_guests())

@@ -13,6 +13,7 @@ use super::listeners::{HANDOVER_RESPONSE_GRACE, Server};
 use super::start::Process;
 use crate::api::routes::RequestGate;
 use crate::daemon::Daemon;
+use crate::export::journal_restoration::restore_deleted_journals;
 use crate::export::resumption::resume_exports;
 use crate::signals::TerminationSignals;
 
@@ -67,10 +68,16 @@ async fn hand_over(process: &mut Process, server: Server, mut successor: Success
     control.hand_over(successor, &mut || *early_server = Some(servers.start_server_with_gate(gate.clone()))).await
 }
 
-/// Keeps the host's state current while no wake arrives.
+/// Keeps the host's state current while no wake arrives, and restores deleted journals.
 async fn monitor_socket_directory(daemon: &Daemon) -> Infallible {
+    let mut restoration = tokio::spawn(async {});
     loop {
         let _ = daemon.exports.check_sockets().await;
+        // It can wait for a disk's lock.
+        if restoration.is_finished() {
+            let exports = daemon.exports.clone();
+            restoration = tokio::spawn(async move { restore_deleted_journals(&exports).await });
+        }
         tokio::time::sleep(SOCKET_CHECK_INTERVAL).await;
     }
 }

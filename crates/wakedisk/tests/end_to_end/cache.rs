@@ -81,6 +81,24 @@ async fn graceful_restart_keeps_the_cache_and_detects_damage_to_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn crash_after_a_failed_upgrade_keeps_the_cache() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (guests, host) = (read_into_cache(&fixture).await, fixture.get_host(1));
+    wait_until("a cache fill", async || read_metric(host.client(), "cache_bytes").await > 4e6).await;
+    host.client().sleep_disk(&guests[0].disk.name).await.unwrap();
+    // The nonce in the header of a running process is zero.
+    let index_path = host.get_cache_directory().join("index.cache");
+    let is_saved =
+        async || std::fs::read(&index_path).is_ok_and(|bytes| bytes[..8] != [0; 8] && bytes[28..36] == [0; 8]);
+    wait_until("the first header", is_saved).await;
+    let flags = ["--log-store=s3://absent-0", "--log-store=s3://absent-1", "--log-store=s3://absent-2"];
+    assert!(!host.spawn_successor(&flags).unwrap().wait_for_exit(TIMEOUT).await.unwrap().success());
+    wait_until("the header that follows the upgrade", is_saved).await;
+    host.restart().await.unwrap();
+    wait_until("the restore", async || read_metric(host.client(), "cache_bytes").await > 0.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn starts_with_a_hung_cache_and_reports_it() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let host = fixture.get_host(0);

@@ -405,8 +405,10 @@ async fn restart_without_key(fixture: &Fixture, names: &[&str]) -> (Bytes, Bytes
     let record = key_store.get("tenants/acme", None).await.unwrap().bytes;
     key_store.delete(&["tenants/acme".to_owned()]).await.unwrap();
     host.restart().await.unwrap();
-    wait_until("the takeover", async || run_client(fixture, 1, &format!("status {}", names[0])).contains("key store"))
-        .await;
+    wait_until("the takeover", async || {
+        run_client(fixture, 1, &format!("status {}", names[0])).contains("key is back")
+    })
+    .await;
     (data, record)
 }
 

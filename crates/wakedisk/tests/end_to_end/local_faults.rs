@@ -84,11 +84,11 @@ async fn host_near_its_descriptor_limit_refuses_wakes() {
 async fn stop_waits_for_a_descriptor_for_the_header_of_a_deleted_journal() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (attachment, _client) = write_unflushed(&fixture, Protocol::Nbd).await;
-    fs::remove_file(&fixture.get_host(0).list_journals()[0]).unwrap();
     let process = fixture.get_host(0).get_process();
     let set_limit = |limit| prlimit(Pid::from_raw(process.pid().strict_as::<i32>()), Resource::Nofile, limit).unwrap();
     // The standard streams use all of this limit. The suspension uses the store connections that are already open.
     let original_limit = set_limit(Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) });
+    fs::remove_file(&fixture.get_host(0).list_journals()[0]).unwrap();
     process.send_signal(Signal::TERM).unwrap();
     let log_path = fixture.get_host(0).get_socket_directory().with_file_name("host.log");
     let is_waiting = async || {
@@ -99,6 +99,39 @@ async fn stop_waits_for_a_descriptor_for_the_header_of_a_deleted_journal() {
     set_limit(original_limit);
     assert!(process.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert_restart_resumes(&fixture, &attachment).await;
+}
+
+#[tokio::test]
+async fn guest_survives_a_crash_after_writes_without_a_free_descriptor() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (attachment, client) = write_unflushed(&fixture, Protocol::Nbd).await;
+    let pid = Pid::from_raw(fixture.get_host(0).get_process().pid().strict_as::<i32>());
+    prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) }).unwrap();
+    for index in 1..256 {
+        client.write(index * DATA.len() as u64, DATA).await.unwrap();
+    }
+    assert_restart_resumes(&fixture, &attachment).await;
+}
+
+#[tokio::test]
+async fn deleted_journal_counts_as_unprotected_until_it_is_recreated_with_its_writes() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (host, (attachment, client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
+    // A directory at the socket's path postpones the restoration.
+    host.pause().unwrap();
+    fs::remove_dir_all(host.get_socket_directory()).unwrap();
+    fs::create_dir_all(&attachment.socket_path).unwrap();
+    host.resume().unwrap();
+    for (expected_count, is_blocked) in [(1.0, true), (0.0, false)] {
+        let is_counted = async || read_metric(host.client(), "unprotected_disks").await == expected_count;
+        wait_until("the change of the metric", is_counted).await;
+        if is_blocked {
+            fs::remove_dir(&attachment.socket_path).unwrap();
+        }
+    }
+    client.write(1 << 20, DATA).await.unwrap();
+    assert_restart_resumes(&fixture, &attachment).await;
+    assert_eq!(connect_client(&attachment).await.read(1 << 20, DATA.len()).await.unwrap(), DATA);
 }
 
 #[tokio::test]
@@ -143,7 +176,11 @@ async fn start_with_another_store_keeps_the_journals() {
         command.args(["--store", store_url, "--socket-dir"]).arg(attachment.socket_path.parent().unwrap());
         let (process, _) = start_host(command, &endpoint_fixture.cluster.directory().join("host.log")).await;
         assert!(process.terminate(TIMEOUT).await.unwrap().success());
-        assert_eq!(fixture.get_host(0).list_journals().len(), 1, "{store_url}");
+        let paths = fixture.get_host(0).list_journals();
+        assert!(
+            !paths.is_empty() && paths.iter().all(|path| path.file_stem().unwrap() == &*attachment.id),
+            "{paths:?}"
+        );
     }
     assert_restart_resumes(&fixture, &attachment).await;
 }

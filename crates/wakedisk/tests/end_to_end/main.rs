@@ -56,3 +56,4 @@ mod takeover_memory;
 mod traces;
 mod upgrade;
 mod usage;
+mod waiting_guests;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use wakedisk_api::{DiskState, ErrorKind, HostState, WakeRequest};
+use wakedisk_api::{DiskState, DrainQuery, ErrorKind, HostState, WakeRequest};
 use wakedisk_engine::WakeMode;
 use wakedisk_format::{Marker, encode_object};
 use wakedisk_host::shut_down;
@@ -84,7 +84,7 @@ async fn undone_drain_does_not_run_at_a_shutdown() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drain_covers_an_earlier_url_unless_another_host_runs_there() {
+async fn drain_ends_a_suspension_at_another_url_only_on_request_and_if_no_host_runs_there() {
     for is_running in [false, true] {
         let cluster = Cluster::default();
         let ([host], name) = (cluster.start_hosts().await, "disk".parse().unwrap());
@@ -96,7 +96,10 @@ async fn drain_covers_an_earlier_url_unless_another_host_runs_there() {
             host.process.crash();
         }
         let client = start_successor(&cluster).await.client;
-        client.drain_host().await.unwrap();
+        let error_kind = client.drain_host().await.err().map(|error| error.kind);
+        assert_eq!(error_kind, (!is_running).then_some(ErrorKind::Conflict));
+        assert_eq!(client.get_disk_status("disk").await.unwrap().disk.state, DiskState::Suspended);
+        client.drain_with_query("host-0", DrainQuery { discard_unflushed: true }).await.unwrap();
         let expected = if is_running { DiskState::Suspended } else { DiskState::Asleep };
         assert_eq!(client.get_disk_status("disk").await.unwrap().disk.state, expected);
     }

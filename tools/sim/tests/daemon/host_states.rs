@@ -52,7 +52,7 @@ async fn stop_after_a_handover_does_not_hide_a_crash_of_the_successor() {
     let cluster = Cluster::default();
     let [host, peer] = cluster.start_hosts().await;
     let successor = start_successor(&cluster).await;
-    host.daemon.exports.set_draining(true);
+    host.daemon.exports.set_handing_over(true);
     shut_down(&host.daemon.exports).await.unwrap();
     [host, successor].iter().for_each(|host| host.process.crash());
     sleep(TAKEOVER_TIMEOUT).await;

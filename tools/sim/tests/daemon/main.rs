@@ -45,10 +45,9 @@ async fn keeps_a_disk_suspended_once_a_drain_or_shutdown_has_begun() {
         let ([host], name) = (Cluster::default().start_hosts().await, "disk".parse().unwrap());
         let (attachment_id, daemon) = (host.create_suspended_disk("disk", DISK_SIZE).await, &host.daemon);
 
+        let _drain = (!is_shutdown).then(|| daemon.exports.begin_drain());
         if is_shutdown {
             daemon.exports.begin_shutdown()
-        } else {
-            daemon.exports.set_draining(true)
         }
         let error = resume_export(&daemon.exports, attachment_id).await.unwrap_err().into_api_error();
         assert_eq!(error.kind, ErrorKind::Busy, "is_shutdown={is_shutdown} error={error}");

@@ -157,14 +157,15 @@ async fn conditional_sleep_on_a_former_holder_leaves_the_suspension_of_another_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn resumption_that_a_drain_refused_follows_its_undo() {
+async fn resumption_that_a_drain_postponed_follows_the_end_of_its_request() {
     let [host] = start_fast_hosts(&Cluster::default()).await;
     let (attachment_id, Host { daemon, client, .. }) = (host.create_suspended_disk("disk", DISK_SIZE).await, &host);
-    daemon.exports.set_draining(true);
+    let drain = daemon.exports.begin_drain();
     resume_exports(daemon.exports.clone()).await.unwrap().await;
     assert_eq!(run_at_step(1, client.get_disk_status("disk")).await.unwrap().disk.state, DiskState::Suspended);
-    client.cancel_drain().await.unwrap();
+    drop(drain);
     sleep(STEP_DELAY).await;
+    assert!(daemon.exports.get_mode().is_drained);
     assert_eq!(daemon.exports.list_attachments(), [attachment_id].into());
 }
 

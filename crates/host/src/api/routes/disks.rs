@@ -19,9 +19,11 @@ use wakedisk_engine::{
 use super::Routes;
 use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, parse_new_name, parse_tenant};
 use crate::auth::tokens::Principal;
+use crate::cluster::peers::PROBE_TIMEOUT;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Phase;
+use crate::export::exports::find_guest;
 use crate::export::limiter::{cap_limits, merge_limits};
 
 /// How long a status waits for the confirmation that this host still holds the disk.
@@ -177,7 +179,7 @@ async fn get_disk_status(
             Some(_) => "its flushes are in a log that the takeover could not read; a wake tries again".to_owned(),
             None => format!("its flushes are in a damaged log: see `wakedisk accept-checkpoint {name}`"),
         });
-    } else if let Some(TakeoverState::KeyUnavailable(cause)) = takeover {
+    } else if let Some(TakeoverState::KeyUnavailable(cause)) = &takeover {
         status.stall_reason = Some(format!("its flushes stay in its last holder's log until its key is back: {cause}"));
     } else if info.holder.is_some() && !origin.is_forwarded {
         let send_request = async |client: wakedisk_api::Client| client.get_disk_status(name.as_str()).await;
@@ -192,7 +194,24 @@ async fn get_disk_status(
             Err(error) => status.stall_reason = Some(error.into_api_error().message),
         }
     }
+    if status.export.is_none() && takeover.is_none() {
+        status.stall_reason = describe_waiting_guest(&daemon, &info, origin).await.or(status.stall_reason);
+    }
     Ok(Json(status))
+}
+
+/// Returns why the guest of an earlier process of this or another running host has not been resumed.
+async fn describe_waiting_guest(daemon: &Daemon, info: &wakedisk_engine::DiskInfo, origin: Origin) -> Option<String> {
+    if let Some(error) = daemon.exports.find_postponement(info) {
+        return Some(error.message);
+    }
+    let (_, former) = find_guest(info).filter(|_| !origin.is_forwarded)?;
+    let ask_host = async {
+        let (host, log_id) = daemon.find_restarted_host(&former).await?;
+        let client = daemon.get_forwarding_client(&host.api_url, log_id).ok()?;
+        client.get_disk_status(info.name.as_str()).await.ok()?.stall_reason
+    };
+    tokio::time::timeout(PROBE_TIMEOUT, ask_host).await.ok()?
 }
 
 /// Open a disk and serve it on a Unix socket or as a file

@@ -17,7 +17,7 @@ use super::extract::{Origin, PathSegments, QueryParameters};
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::Export;
-use crate::export::exports::Exports;
+use crate::export::exports::{Exports, find_guest};
 use crate::export::resumption::{cancel_resumption, find_journal_disk};
 
 /// How often a drain checks whether a crashed process of this host has been taken over.
@@ -54,7 +54,7 @@ async fn drain_host(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<DrainR
 
 async fn drain_disks(daemon: Arc<Daemon>, query: DrainQuery) -> HostResult<Json<DrainReport>> {
     let undos = daemon.drain_undos.subscribe();
-    daemon.exports.set_draining(true);
+    let _request = daemon.exports.begin_drain();
     // The drain outlasts its request, in a scope that ends when it is undone.
     let drain_exports = RequestScope::run_request(None, drain_exports(daemon.exports.clone(), query, undos.clone()));
     let results = daemon.environment.run_detached(drain_exports);
@@ -144,11 +144,24 @@ impl OwnDisks<'_> {
     }
 
     fn find_attachment(&self, info: &DiskInfo) -> Option<AttachmentId> {
-        let (id, host) = match &info.details.interrupted_holder {
-            Some(last) => (last.attachment_id, last.holder.clone().into()),
-            None => (info.attachment_id?, info.holder.clone().or_else(|| info.suspended_by.clone())?),
-        };
+        let (id, host) = find_guest(info)?;
         (self.pending_ids.contains(&id) || self.is_own_host(&host)).then_some(id)
+    }
+
+    /// Fails if only the name assigns `info` to this host, and nothing else would keep the drain from ending its guest.
+    fn check_same_machine(&self, info: &DiskInfo, own_url: &str) -> HostResult<()> {
+        let may_end = info.suspended_by.is_some() || info.details.is_quiesced;
+        match find_guest(info) {
+            Some((id, host)) if may_end && host.api_url != own_url && !self.pending_ids.contains(&id) => {
+                let message = format!(
+                    "its guest may wait for another host named {}, at {}: if that was this machine, sleep the disk, or use \
+                     `wakedisk drain --discard-unflushed`",
+                    host.host_name, host.api_url
+                );
+                Err(describe_failure(&info.name, HostError::new(ErrorKind::Conflict, message)))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Adds the disks of the journals of `pending_ids`. Fails if a head does not show whether its attachment has ended.
@@ -214,6 +227,9 @@ async fn drain_earlier_processes(
     own.add_journals(daemon, query, pending_ids).await?;
     let end_attachment = async |info: &DiskInfo| loop {
         check_draining(undos)?;
+        if !query.discard_unflushed {
+            own.check_same_machine(info, &daemon.api_url)?;
+        }
         let result = daemon.engine.end_attachment(&info.name, own.find_attachment(info), query.discard_unflushed).await;
         match result.map_err(HostError::from) {
             Ok(_) => return Ok(Some(info.name.clone())),
@@ -263,7 +279,7 @@ async fn leave_held_disk(
 #[utoipa::path(delete, path = "/v1/host/drain", tag = "hosts",
     responses((status = OK, body = Host), (status = "default", body = ApiError)))]
 async fn cancel_drain(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<Host>> {
-    daemon.exports.set_draining(false);
+    daemon.exports.set_drained(false);
     daemon.drain_undos.send_replace(());
     match daemon.get_host() {
         Host { state: HostState::Draining, name, .. } => Err(HostError::new(

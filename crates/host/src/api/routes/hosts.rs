@@ -40,8 +40,9 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
     let stalled_count =
         daemon.engine.get_open_disks().iter().filter(|disk| disk.get_status().stall_reason.is_some()).count();
     let is_store_failing = daemon.engine.get_store_error().is_some();
-    let (budget, disks) = (&daemon.exports.journal_budget, daemon.engine.get_open_disks());
-    let unprotected_count = disks.iter().filter(|disk| !disk.has_complete_journal()).count();
+    let (budget, exports) = (&daemon.exports.journal_budget, daemon.exports.list_exports());
+    let unprotected_count = exports.iter().filter(|export| !export.is_protected()).count();
+    let waiting_count = daemon.exports.pending_resumptions.lock().len();
     let gauges = [
         ("draining", "1 if the host is drained or shutting down", f64::from(host.state == HostState::Draining)),
         ("cordoned", "1 if the host is cordoned", f64::from(daemon.exports.cordon.is_set())),
@@ -52,10 +53,11 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
         ),
         ("store_failing", "1 if requests to the object store are failing", f64::from(is_store_failing)),
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),
+        ("waiting_guests", "Guests of an earlier process that wait for their resumption", waiting_count as f64),
         ("journal_bytes", "The tmpfs space of the write journals", budget.get_used_bytes() as f64),
         (
             "unprotected_disks",
-            "Awake disks whose write journal lacks writes, so that a crash would end their guests",
+            "Awake disks whose write journal lacks writes or was deleted, so that a crash would end their guests",
             unprotected_count as f64,
         ),
     ];

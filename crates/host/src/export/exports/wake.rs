@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use tokio::time::Instant;
-use wakedisk_api::{ApiError, Attachment, ErrorKind, Protocol, WakeRequest};
+use wakedisk_api::{Attachment, ErrorKind, Protocol, WakeRequest};
 use wakedisk_engine::{Creation, DiskName, ForkSpecification, WakeMode};
 
 use super::{DropGuard, ExportSource, Exports};
@@ -20,15 +20,8 @@ async fn check_no_pending_resumption(exports: &Exports, name: &DiskName, is_forc
         return Ok(());
     }
     let info = exports.engine.get_disk_info(name).await?;
-    let attachment_id = info.details.interrupted_holder.map(|last| last.attachment_id).or(info.attachment_id);
-    let Some(id) = attachment_id.filter(|id| exports.pending_resumptions.lock().contains(id)) else { return Ok(()) };
-    let cause = exports.postponement_causes.lock().get(&id).cloned();
-    let ApiError { kind, message, .. } = cause.unwrap_or_else(|| ApiError::new(ErrorKind::Busy, "it has just started"));
-    if is_forced && kind != ErrorKind::KeyUnavailable {
-        return Ok(());
-    }
-    let host_name = &exports.config.engine.host_name;
-    Err(HostError::new(kind, format!("host {host_name} has yet to resume the guest of disk {name}: {message}")))
+    let error = exports.find_postponement(&info).filter(|error| !is_forced || error.kind == ErrorKind::KeyUnavailable);
+    error.map_or(Ok(()), |error| Err(error.into()))
 }
 
 impl Exports {
@@ -126,10 +119,8 @@ impl Exports {
         let added_count = usize::from(!is_repeated);
         let other_count = state.get_awake_count() - usize::from(state.exports.contains_key(name));
         let max_count = self.config.max_awake_disks;
-        let refusal = if state.is_shutting_down {
-            "is shutting down".to_owned()
-        } else if self.engine.is_draining() {
-            "is draining; `wakedisk drain --undo` makes it accept wakes".to_owned()
+        let refusal = if let Some(refusal) = self.get_mode().describe_wake_refusal() {
+            refusal.to_owned()
         } else if added_count > 0 && self.cordon.is_set() {
             "is cordoned; `wakedisk uncordon` makes it accept wakes".to_owned()
         } else if added_count > 0 && other_count >= max_count {

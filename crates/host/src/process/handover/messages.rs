@@ -27,6 +27,9 @@ pub enum Request {
         store_name: String,
         #[serde(default)]
         has_key_store: bool,
+        /// Only the predecessor can always count its own descriptors. `None` from release 0.5.0.
+        #[serde(default)]
+        descriptor_limit: Option<u64>,
     },
 }
 

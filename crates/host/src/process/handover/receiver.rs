@@ -14,7 +14,7 @@ use wakedisk_engine::{Disk, ReceivingLog};
 use wakedisk_export::{SharedFd, receive_message, send_message, wait_for_free_descriptors};
 
 use super::container::refuse_main_process;
-use super::descriptor_limit::check_descriptor_limit;
+use super::descriptor_limit::{check_descriptor_limit, get_descriptor_limit};
 use super::messages::{AdoptionReport, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
 use crate::error::HostResult;
 use crate::export::exports::Exports;
@@ -46,11 +46,12 @@ impl Predecessor {
         };
         // This is the process that created the socket, which may have exited.
         let pid = stream.peer_cred()?.pid().unwrap_or_default().unsigned_abs();
-        refuse_main_process(pid == 1).and_then(|()| check_descriptor_limit(pid))?;
+        refuse_main_process(pid == 1).and_then(|()| check_descriptor_limit(pid, get_descriptor_limit()))?;
         let request = Request::Replace {
             max_protocol_version: PROTOCOL_VERSION,
             store_name: settings.describe_store(),
             has_key_store: settings.encryption.has_key_store(),
+            descriptor_limit: Some(get_descriptor_limit()),
         };
         send_message(&mut stream, &request).await?;
         let reply: Reply<Resources> = receive_message(&mut stream).await.context("the running host did not answer")?;
@@ -84,7 +85,7 @@ impl Predecessor {
             ids
         };
         if let Ok(Transfer::AcceptConnections { is_draining }) = reply {
-            exports.set_draining(is_draining);
+            exports.set_drained(is_draining);
             record_attachments().await;
             start_server();
             reply = receive_message(&mut stream).await;
@@ -92,7 +93,7 @@ impl Predecessor {
         let Transfer::Begin { is_draining } = reply.context("the running host gave up the hand-over")? else {
             bail!("the running host sent a disk before it began the hand-over");
         };
-        exports.set_draining(is_draining);
+        exports.set_drained(is_draining);
         let previous_ids = record_attachments().await;
         Ok(async move {
             let (mut adoptions, mut has_lost_disks) = (JoinSet::new(), false);

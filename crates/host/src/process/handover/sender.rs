@@ -29,7 +29,7 @@ use wakedisk_store::S3Backend;
 
 use super::command::UpgradeReport;
 use super::container::{SUBREAPER_VARIABLE, is_awaited_by_init, refuse_main_process};
-use super::descriptor_limit::check_descriptor_limit;
+use super::descriptor_limit::{check_descriptor_limit, get_descriptor_limit};
 use super::messages::{AdoptionReport, PROTOCOL_VERSION, Ready, Reply, Request, Resources, Transfer, get_control_path};
 use super::orphan::Orphan;
 use crate::error::{HostError, HostResult};
@@ -146,7 +146,7 @@ impl ControlSocket {
         let args = std::env::args_os().skip(1).filter(|arg| *arg != flag).chain([flag.clone()]).collect::<Vec<_>>();
         let start = async {
             refuse_main_process(std::process::id() == 1)?;
-            check_descriptor_limit(std::process::id())?;
+            check_descriptor_limit(std::process::id(), get_descriptor_limit())?;
             let mut command = Command::new(binary);
             command.args(args);
             // After a failed upgrade, this process is the reaper itself.
@@ -205,13 +205,14 @@ impl ControlSocket {
     }
 
     fn check_request(&self, stream: &UnixStream, request: Request) -> anyhow::Result<()> {
-        let Request::Replace { max_protocol_version, store_name, has_key_store } = request else {
+        let Request::Replace { max_protocol_version, store_name, has_key_store, descriptor_limit } = request else {
             bail!("another upgrade is running")
         };
         // The process id of a peer outside this PID namespace is 0.
         if stream.peer_cred()?.pid() != Some(0) {
             refuse_main_process(std::process::id() == 1)?;
         }
+        descriptor_limit.map_or(Ok(()), |limit| check_descriptor_limit(std::process::id(), limit))?;
         let expected = &self.exports.config.store_name;
         ensure!(store_name == *expected, "the running host uses {expected}, not {store_name}");
         // It would serve those disks without ever learning that their tenant is disabled.
@@ -233,10 +234,11 @@ impl ControlSocket {
         let log_id = self.exports.engine.get_receiving_log().await.id().into();
         let (version, cache, storage) =
             (StoreVersion { log_id, nonce: rand::random() }, cache.clone(), cache_storage.clone());
+        cache.set_retention(true);
+        cache_storage.set_release_requested(true);
         let release_cache = tokio::task::spawn_blocking(move || {
-            cache.set_retention(true);
             cache.save(version);
-            storage.release_directory()
+            storage.update_directory_lock()
         });
         timeout(CACHE_TIMEOUT, release_cache).await.unwrap_or(Ok(Ok(())))??;
         Ok(Resources {
@@ -253,12 +255,13 @@ impl ControlSocket {
         tracing::error!(error = format!("{error:#}"), "the hand-over failed, and this process continues");
         self.resources.cache.set_retention(false);
         let storage = self.resources.cache_storage.clone();
-        std::thread::spawn(move || storage.reclaim_directory());
+        storage.set_release_requested(false);
+        std::thread::spawn(move || storage.update_directory_lock());
     }
 
     /// Lets `successor` answer probes while this process finishes its API requests. [`Self::hand_over`] detects its death.
     pub async fn pass_api_listener(&self, successor: &mut SuccessorProcess) {
-        let message = Transfer::AcceptConnections { is_draining: self.exports.engine.is_draining() };
+        let message = Transfer::AcceptConnections { is_draining: self.exports.get_mode().is_drained };
         drop(send_message(&mut successor.stream, &message).await);
     }
 
@@ -266,9 +269,9 @@ impl ControlSocket {
     /// process must continue with the disks that it still has. Calls `start_server` if it dies while disks still move.
     pub async fn hand_over(&mut self, successor: SuccessorProcess, start_server: &mut (dyn FnMut() + Send)) -> bool {
         let SuccessorProcess { stream, target, ready, upgrade } = successor;
-        let is_draining = self.exports.engine.is_draining();
+        let is_draining = self.exports.get_mode().is_drained;
         // Refuses the wakes of API requests that outlast the server.
-        self.exports.set_draining(true);
+        self.exports.set_handing_over(true);
         let initial_ids = self.exports.list_attachments();
         let result = async {
             let flush_cordon = self.exports.cordon.flush_with_timeout(&self.exports.engine);
@@ -287,7 +290,7 @@ impl ControlSocket {
         .await;
         if let Err(error) = &result {
             self.exports.release_unserved_attachments(&initial_ids).await;
-            self.exports.set_draining(is_draining);
+            self.exports.set_handing_over(false);
             self.abandon_handover(error);
         }
         let is_complete = result.is_ok();

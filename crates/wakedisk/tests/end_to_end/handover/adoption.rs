@@ -64,6 +64,13 @@ async fn host_near_its_descriptor_limit_refuses_an_upgrade() {
     let used_count = fs::read_dir(format!("/proc/{}/fd", host.get_process().pid())).unwrap().count() as u64;
     set_descriptor_limit(get_pid(&host.get_process()), Some(used_count + 15));
     assert_fails_with(&mut build_upgrade_command(&fixture), "file descriptors");
+    set_descriptor_limit(get_pid(&host.get_process()), getrlimit(Resource::Nofile).maximum);
+    // The socket's creator has exited, so only the running process can count its descriptors.
+    host.upgrade().await.unwrap();
+    let command = crate::restart::HostCommand::read(&host.get_process());
+    let successor = command.spawn_with_wrapper(&["prlimit", &format!("--nofile={}", used_count + 15)]);
+    assert!(!successor.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(successor.read_log_tail().contains("over 70%"), "{}", successor.read_log_tail());
     write_and_flush(&guests[0], 0, 4).await;
 }
 

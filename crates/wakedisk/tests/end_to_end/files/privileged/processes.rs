@@ -311,6 +311,92 @@ async fn file_continues_if_a_supervisor_restarts_its_mount_service_while_the_dae
     host.client().sleep_disk("disk").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_stays_with_its_mount_service_after_a_change_of_the_setting() {
+    for is_setting_added in [true, false] {
+        let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+        let (host, directory) = (fixture.get_host(0), fixture.cluster.directory());
+        let listener = std::os::unix::net::UnixListener::bind(directory.join("mount.sock")).unwrap();
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(["mount-service", "--directory"]).arg(directory.join("files")).kill_on_drop(true);
+        let _service = command.stdin(std::os::fd::OwnedFd::from(listener)).spawn().unwrap();
+        let _client = std::os::unix::net::UnixStream::connect(directory.join("mount.sock")).unwrap();
+        let flag = format!("--mount-socket={}", directory.join("mount.sock").display());
+        let add_setting = async || host.switch_to(host.spawn_successor(&[&flag]).unwrap()).await.unwrap();
+        if !is_setting_added {
+            add_setting().await;
+        }
+        let awake_file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await;
+        let file = awake_file.write_unflushed();
+        for is_crash in [false, true] {
+            if is_crash {
+                host.kill();
+            }
+            match is_setting_added {
+                true => drop(add_setting().await),
+                false if is_crash => host.restart().await.unwrap(),
+                false => host.upgrade().await.unwrap(),
+            }
+            let repeated = host.client().wake_disk("disk", &build_request(true)).await.unwrap();
+            assert_eq!(repeated.uri, awake_file.attachment.uri, "is_setting_added={is_setting_added}");
+            assert_eq!(read_data(&file, 0), DATA);
+        }
+        host.client()
+            .drain_with_query(host.name(), wakedisk_api::DrainQuery { discard_unflushed: true })
+            .await
+            .unwrap();
+        assert_requests_fail(&file);
+        assert!(awake_file.is_removed());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_survives_a_crash_and_ends_with_its_disk_after_the_deletion_of_the_socket_directory() {
+    let fixture = Fixture::start(StoreKind::DevStore, 2).await;
+    let (host, awake_file) = (fixture.get_host(0), AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await);
+    let file = awake_file.write_unflushed();
+    for is_crashed in [false, true] {
+        // The daemon starts a second service unless it is paused until the first has listened again.
+        let socket_path = host.get_socket_directory().join("wakedisk.mount");
+        host.pause().unwrap();
+        for entry in fs::read_dir(host.get_socket_directory()).unwrap().flatten() {
+            drop(fs::remove_file(entry.path()));
+        }
+        if is_crashed {
+            wait_until("the new socket", async || socket_path.exists()).await;
+        }
+        host.resume().unwrap();
+        host.client().wake_disk("disk", &build_request(true)).await.unwrap();
+        let has_journal =
+            async || !host.list_journals().is_empty() && read_metric(host.client(), "unprotected_disks").await == 0.0;
+        wait_until("the new journal", has_journal).await;
+    }
+    host.restart().await.unwrap();
+    assert_eq!(read_data(&file, 0), DATA);
+    assert_eq!(read_after_forced_wake(&fixture, 1, "disk", 0).await, DATA);
+    await_with_timeout("the requests", tokio::task::spawn_blocking(move || assert_requests_fail(&file))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_of_an_upgrade_resumes_a_file_on_a_drained_host() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await.write_unflushed();
+    assert_eq!(host.client().drain_host().await.unwrap_err().kind, ErrorKind::Busy);
+    let successor = host.spawn_successor(&[]).unwrap();
+    assert!(host.switch_to(successor).await.unwrap().success());
+    let stall = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
+    fixture.get_store_control().add_fault(&stall).await.unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    wait_until("the stalled swap", async || host.get_process().read_log_tail().contains("key=\"heads/disk/")).await;
+    host.kill();
+    fixture.get_store_control().clear_faults().await.unwrap();
+    host.switch_to(successor).await.unwrap();
+    let reader = tokio::task::spawn_blocking(move || read_data(&file, 0));
+    assert_eq!(await_with_timeout("the read", reader).await.unwrap(), DATA);
+    assert_eq!(host.client().get_host().await.unwrap().state, wakedisk_api::HostState::Draining);
+}
+
 #[tokio::test]
 async fn wake_names_a_missing_privilege_or_device() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
@@ -330,6 +416,8 @@ async fn wake_names_a_missing_privilege_or_device() {
         assert_eq!((disk.state, disk.epoch), (DiskState::Asleep, epoch));
         assert!(process.terminate(TIMEOUT).await.unwrap().success());
         // The service would otherwise answer the next daemon until it is idle.
-        fs::remove_file(host.get_socket_directory().join("wakedisk.mount")).unwrap();
+        let path = host.get_socket_directory().join("wakedisk.mount").display().to_string();
+        wait_until("the exit of the service", async || !fs::read_to_string("/proc/net/unix").unwrap().contains(&path))
+            .await;
     }
 }
