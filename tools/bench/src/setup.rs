@@ -224,6 +224,11 @@ impl Setup {
                 token: args.cluster.read_log_server_token()?.unwrap_or(defaults.token),
                 has_key_store: args.tenant.is_some(),
                 host_args: args.cluster.host_args.clone(),
+                // Other hosts may use a running store.
+                host_name_prefix: match running_store {
+                    Some(_) => format!("bench{:08x}", rand::random::<u32>()),
+                    None => defaults.host_name_prefix,
+                },
                 store: running_store.map_or(new_store, StoreConfig::External),
                 directory: args.cluster.dir.clone(),
                 ..defaults
