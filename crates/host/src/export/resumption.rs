@@ -145,15 +145,18 @@ pub(super) async fn open_journal(
 /// Cancels `is_in_background` after `KEY_STORE_WAIT`. Gives up for an operation that needs the lock of every disk.
 async fn wait_for_key_store(
     exports: &Exports,
+    name: &DiskName,
     tenant: &TenantName,
     is_in_background: &CancellationToken,
-) -> Result<(), EngineError> {
+) -> Result<(), Failure> {
     let mut read = std::pin::pin!(async {
         tokio::select! {
             biased;
-            result = exports.engine.tenants.keys.preload_keys(tenant) => result,
+            result = exports.engine.tenants.keys.preload_keys(tenant) => {
+                result.map_err(|error| Failure::MissingKey(format!("disk {name}: {error}")))
+            }
             () = exports.wait_for_mode(|mode| !mode.allows_resumption()) => {
-                Err(EngineError::KeyUnavailable(format!("the key store has not answered for tenant {tenant}")))
+                Err(Failure::Postponed(format!("disk {name}: the key store has not answered for tenant {tenant}")))
             }
         }
     });
@@ -188,8 +191,7 @@ async fn attempt_resumption(
         let resume = async {
             // This precedes the permit, for which the disks of other tenants wait.
             if let Some(tenant) = &tenant {
-                let result = wait_for_key_store(&exports, tenant, &is_in_background).await;
-                result.map_err(|error| Failure::MissingKey(format!("disk {name}: {error}")))?;
+                wait_for_key_store(&exports, &name, tenant, &is_in_background).await?;
             }
             let _permit = exports.open_permits.acquire().await;
             check_mode(&exports)?;
