@@ -438,6 +438,11 @@ impl Engine {
         result.map_err(DeleteError::into_engine_error)
     }
 
+    /// Describes the store requests of users' operations.
+    pub fn get_operation_backlog(&self) -> wakedisk_store::Backlog {
+        self.store.get_backlog(wakedisk_store::Class::Control)
+    }
+
     /// Returns why requests wait for the store, if they do.
     pub fn get_store_error(&self) -> Option<String> {
         self.store.health().get_stall_cause()

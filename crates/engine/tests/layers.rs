@@ -25,7 +25,7 @@ const ENGINE_LAYERS: Layers = &[
 ];
 
 const HOST_LAYERS: Layers = &[
-    &["error", "metrics", "runtime", "signals", "sockets"],
+    &["error", "metrics", "operation_queue", "runtime", "signals", "sockets"],
     &["config", "settings"],
     &["auth", "cluster"],
     &["export", "transfers"],

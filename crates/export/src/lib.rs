@@ -2,6 +2,7 @@
 
 mod budget;
 mod channel;
+mod descriptor_budget;
 mod hang_up;
 mod in_flight;
 mod listener;
@@ -12,6 +13,7 @@ mod uri;
 
 pub use budget::MemoryBudget;
 pub use channel::{receive_message, receive_with_descriptors, send_message, wait_for_free_descriptors};
+pub use descriptor_budget::{DescriptorReservation, get_unreserved_descriptor_count};
 pub use hang_up::wait_for_hang_up;
 pub use in_flight::InFlightRequests;
 pub use listener::{Connection, DetachedServer, Listener, SessionState, Shutdown};

@@ -1,5 +1,6 @@
 //! Accepts the connections of one export, and waits for them when it closes or moves to another process.
 
+use std::future::poll_fn;
 use std::io;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
@@ -16,6 +17,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::descriptor_budget::DescriptorReservation;
 use crate::shared_fd::SharedFd;
 use crate::socket_file::SocketFile;
 use wakedisk_executor::spawn_task;
@@ -84,6 +86,33 @@ impl Shutdown {
     }
 }
 
+/// Reserves the descriptors of a listener's connections.
+struct ConnectionDescriptors {
+    count_per_connection: usize,
+    /// For one connection at a time, so that the guest of an admitted wake can always connect.
+    guaranteed: Option<Arc<DescriptorReservation>>,
+    _listener: DescriptorReservation,
+}
+
+impl ConnectionDescriptors {
+    fn new(count_per_connection: usize) -> Self {
+        let guaranteed = DescriptorReservation::reserve_for_guest(count_per_connection).ok().map(Arc::new);
+        Self { count_per_connection, guaranteed, _listener: DescriptorReservation::reserve_unconditionally(1) }
+    }
+
+    fn reserve_connection(&self) -> io::Result<Arc<DescriptorReservation>> {
+        match &self.guaranteed {
+            Some(reservation) if Arc::strong_count(reservation) == 1 => Ok(reservation.clone()),
+            _ => DescriptorReservation::reserve_for_guest(self.count_per_connection).map(Arc::new),
+        }
+    }
+
+    fn reserve_open_connection(&self) -> Arc<DescriptorReservation> {
+        self.reserve_connection()
+            .unwrap_or_else(|_| DescriptorReservation::reserve_unconditionally(self.count_per_connection).into())
+    }
+}
+
 /// A listening Unix socket with its connections. Dropping it starts to close them.
 pub struct Listener<S> {
     path: PathBuf,
@@ -101,10 +130,11 @@ struct Connections<S> {
 
 impl<S: SessionState> Listener<S> {
     /// Continues `predecessor`, which listened at `path`, or else listens there with mode 0600. Runs `serve_connection`
-    /// as a task for each connection.
+    /// as a task for each connection, for which it reserves `connection_descriptor_count` descriptors.
     pub fn start<F>(
         path: &Path,
         predecessor: Option<DetachedServer<S>>,
+        connection_descriptor_count: usize,
         serve_connection: impl Fn(Connection<S>, Shutdown) -> F + Send + Sync + 'static,
     ) -> io::Result<Self>
     where
@@ -120,16 +150,19 @@ impl<S: SessionState> Listener<S> {
         let (replacements, replacement_receiver) = mpsc::unbounded_channel();
         let connections =
             Connections { shutdown: Shutdown::default(), tasks: TaskTracker::new(), detached: Arc::default() };
+        let descriptors = ConnectionDescriptors::new(connection_descriptor_count);
         for session in session.into_iter().chain(handshakes) {
+            let reservation = descriptors.reserve_open_connection();
             // The first poll takes the transmission lock, before a newly accepted client could.
             let mut connection = Box::pin(serve_connection(Connection::Resumed(session), connections.shutdown.clone()));
             match connection.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(result) => connections.spawn_connection(&path, std::future::ready(result)),
-                Poll::Pending => connections.spawn_connection(&path, connection),
+                Poll::Ready(result) => connections.spawn_connection(&path, reservation, std::future::ready(result)),
+                Poll::Pending => connections.spawn_connection(&path, reservation, connection),
             }
         }
         if let Some(socket) = socket {
-            let task = connections.share().accept_connections(socket, replacement_receiver, serve_connection);
+            let task =
+                connections.share().accept_connections(socket, replacement_receiver, descriptors, serve_connection);
             spawn_task(connections.tasks.track_future(task));
         }
         connections.tasks.close();
@@ -174,9 +207,15 @@ impl<S: SessionState> Connections<S> {
         Self { shutdown: self.shutdown.clone(), tasks: self.tasks.clone(), detached: self.detached.clone() }
     }
 
-    fn spawn_connection(&self, path: &Path, connection: impl Future<Output = io::Result<Option<S>>> + Send + 'static) {
+    fn spawn_connection(
+        &self,
+        path: &Path,
+        reservation: Arc<DescriptorReservation>,
+        connection: impl Future<Output = io::Result<Option<S>>> + Send + 'static,
+    ) {
         let (path, detached) = (path.to_owned(), self.detached.clone());
         spawn_task(self.tasks.track_future(async move {
+            let _reservation = reservation;
             match connection.await {
                 Ok(Some(session)) if session.is_transmitting() => detached.lock().session = Some(session),
                 Ok(Some(session)) => detached.lock().handshakes.push(session),
@@ -189,13 +228,15 @@ impl<S: SessionState> Connections<S> {
         self,
         (mut socket_file, mut listener): (SocketFile, UnixListener),
         mut replacements: mpsc::UnboundedReceiver<(SocketFile, UnixListener)>,
+        descriptors: ConnectionDescriptors,
         serve_connection: impl Fn(Connection<S>, Shutdown) -> F,
     ) where
         F: Future<Output = io::Result<Option<S>>> + Send + 'static,
     {
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         loop {
-            let accept = async { (permits.clone().acquire_owned().await, accept_stream(&listener).await) };
+            let accept =
+                async { (permits.clone().acquire_owned().await, accept_stream(&listener, &descriptors).await) };
             tokio::select! {
                 biased;
                 () = self.shutdown.token.cancelled() => break,
@@ -203,9 +244,9 @@ impl<S: SessionState> Connections<S> {
                     socket_file.replace_with(new_file);
                     listener = new_listener;
                 }
-                (permit, stream) = accept => {
+                (permit, (stream, reservation)) = accept => {
                     let connection = serve_connection(Connection::Accepted(stream), self.shutdown.clone());
-                    self.spawn_connection(socket_file.path(), async move {
+                    self.spawn_connection(socket_file.path(), reservation, async move {
                         let _permit = permit;
                         connection.await
                     });
@@ -226,11 +267,24 @@ fn bind_socket(path: &Path) -> io::Result<(SocketFile, UnixListener)> {
     Ok((socket_file, UnixListener::from_std(listener)?))
 }
 
-async fn accept_stream(listener: &UnixListener) -> UnixStream {
+/// A connection waits in the listen backlog while its descriptors cannot be reserved.
+async fn accept_stream(
+    listener: &UnixListener,
+    descriptors: &ConnectionDescriptors,
+) -> (UnixStream, Arc<DescriptorReservation>) {
+    let mut is_failure_logged = false;
     loop {
-        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => return stream,
-            Err(error) => tracing::warn!(socket = ?listener.local_addr(), %error, "cannot accept a connection"),
+        let accept_with_reservation = poll_fn(|context| {
+            // Without a reservation, it is unknown whether any client waits.
+            let Ok(reservation) = descriptors.reserve_connection() else { return Poll::Ready(None) };
+            listener.poll_accept(context).map(|result| Some((result, reservation)))
+        });
+        if let Some((result, reservation)) = accept_with_reservation.await {
+            match result.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => return (stream, reservation),
+                Err(_) if std::mem::replace(&mut is_failure_logged, true) => {}
+                Err(error) => tracing::warn!(socket = ?listener.local_addr(), %error, "cannot accept a connection"),
+            }
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }

@@ -20,6 +20,7 @@ use crate::config::{DaemonConfig, DaemonDependencies};
 use crate::error::{HostError, HostResult};
 use crate::export::exports::Exports;
 use crate::metrics::Metrics;
+use crate::operation_queue::{OperationKind, OperationQueue};
 use crate::transfers::Transfers;
 
 /// The most gc and fsck requests that run at once.
@@ -60,6 +61,7 @@ pub struct Daemon {
     /// The same for the master keys.
     pub master_key_error: Mutex<Option<String>>,
     quotas: Mutex<BTreeMap<Account, Quota>>,
+    operations: Arc<OperationQueue>,
 }
 
 impl Daemon {
@@ -101,7 +103,9 @@ impl Daemon {
         let create_backup = |backup| {
             Backup::new(backup, &config.engine.host_name, config.get_store_url(), engine.clone(), environment.clone())
         };
+        let backlog_source = engine.clone();
         let daemon = Arc::new(Self {
+            operations: OperationQueue::new(environment.clone(), move || backlog_source.get_operation_backlog()).into(),
             backup: config.backup.as_ref().map(create_backup).map(Arc::new),
             exports,
             engine,
@@ -211,15 +215,43 @@ impl Daemon {
         self.run_with_longer_timeout(Duration::ZERO, operation).await
     }
 
+    /// Like [`Self::run_with_timeout`], but `operation` waits for its turn, or is refused, while the host is overloaded.
+    pub async fn run_admitted<T, E: Into<HostError>>(
+        &self,
+        kind: OperationKind,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> HostResult<T> {
+        let (owner, max_duration) = (Restrictions::get_current().get_owner(), self.get_timeout(Duration::ZERO));
+        // Each layer of futures around it would contain it twice.
+        let operation = Box::pin(operation);
+        self.run_with_timeout(async {
+            let _permit = self.operations.admit_operation(owner, kind, max_duration).await.map_err(|wait_time| {
+                let cause = self.engine.get_store_error().map_or(String::new(), |error| format!(": {error}"));
+                let message = format!(
+                    "host {} is overloaded, and did not run the request: such requests have waited {wait_time:.1?} for \
+                     the store to serve earlier ones{cause}",
+                    self.name
+                );
+                HostError::new(ErrorKind::HostUnavailable, message)
+            })?;
+            operation.await.map_err(Into::<HostError>::into)
+        })
+        .await
+    }
+
+    /// Returns the time that the current request has left, if it may wait for `wait_duration` besides its work.
+    fn get_timeout(&self, wait_duration: Duration) -> Duration {
+        let queue_time = Duration::from_millis(QUEUE_TIME.try_with(Duration::as_millis).unwrap_or(0).saturating_as());
+        self.limit_timeout(self.config.api_timeout.saturating_add(wait_duration).saturating_sub(queue_time))
+    }
+
     /// Like [`Self::run_with_timeout`], for an operation that may have to wait for `wait_duration` besides its work.
     pub async fn run_with_longer_timeout<T, E: Into<HostError>>(
         &self,
         wait_duration: Duration,
         operation: impl Future<Output = Result<T, E>>,
     ) -> HostResult<T> {
-        let queue_time = Duration::from_millis(QUEUE_TIME.try_with(Duration::as_millis).unwrap_or(0).saturating_as());
-        let timeout =
-            self.limit_timeout(self.config.api_timeout.saturating_add(wait_duration).saturating_sub(queue_time));
+        let timeout = self.get_timeout(wait_duration);
         let result = tokio::select! {
             biased;
             result = tokio::time::timeout(timeout, operation) => {

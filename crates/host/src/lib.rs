@@ -8,6 +8,7 @@ mod daemon;
 mod error;
 mod export;
 mod metrics;
+mod operation_queue;
 mod process;
 mod runtime;
 mod settings;

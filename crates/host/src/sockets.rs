@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wakedisk_api::{IoTotals, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
-use wakedisk_export::DetachedServer;
+use wakedisk_export::{DescriptorReservation, DetachedServer};
 use wakedisk_journal::Storage;
 
 /// How a disk is served. It does not change during an attachment.
@@ -92,6 +92,11 @@ pub trait Sockets: Send + Sync {
     /// Checks that this machine can serve `protocol`.
     async fn check_protocol(&self, _protocol: Protocol) -> anyhow::Result<()> {
         Ok(())
+    }
+
+    /// Reserves the descriptors of a wake's export and of its guest, until the export has reserved them itself.
+    fn reserve_descriptors(&self, _protocol: Protocol) -> std::io::Result<DescriptorReservation> {
+        Ok(DescriptorReservation::default())
     }
 
     /// `user` is a user id, or a name in this machine's user database.

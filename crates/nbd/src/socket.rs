@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use wakedisk_export::DescriptorReservation;
 
 /// The requested `SO_SNDBUF`. The kernel caps it at `net.core.wmem_max`.
 const SEND_BUFFER_SIZE: usize = 2 << 20;
@@ -27,7 +28,7 @@ pub struct Socket {
     /// wake a thread after every reply.
     descriptor: AsyncFd<OwnedFd>,
     /// A duplicate that is registered for output, from a send that would block until a small one succeeds.
-    blocked_output: Mutex<Option<AsyncFd<OwnedFd>>>,
+    blocked_output: Mutex<Option<(AsyncFd<OwnedFd>, DescriptorReservation)>>,
 }
 
 impl Socket {
@@ -78,7 +79,7 @@ impl Socket {
         let mut blocked_output = self.blocked_output.lock();
         loop {
             let guard = match &*blocked_output {
-                Some(output) => Some(ready!(output.poll_write_ready(context))?),
+                Some((output, _)) => Some(ready!(output.poll_write_ready(context))?),
                 None => None,
             };
             let result = rustix::net::sendmsg(
@@ -100,10 +101,11 @@ impl Socket {
     }
 
     /// A shortage of descriptors must not end a guest's connection, so the task is then woken to send again.
-    fn poll_register_output(&self, context: &mut Context) -> Poll<AsyncFd<OwnedFd>> {
+    fn poll_register_output(&self, context: &mut Context) -> Poll<(AsyncFd<OwnedFd>, DescriptorReservation)> {
         // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
         let register = |duplicate| Ok(unsafe { AsyncFd::register_with_interest(duplicate, Interest::WRITABLE) }?);
-        self.descriptor.get_ref().try_clone().and_then(register).map_or_else(
+        let open_output = |reservation| Ok((self.descriptor.get_ref().try_clone().and_then(register)?, reservation));
+        DescriptorReservation::reserve_for_guest(1).and_then(open_output).map_or_else(
             |_| {
                 let waker = context.waker().clone();
                 tokio::spawn(tokio::time::sleep(SEND_RETRY_DELAY).map(|()| waker.wake()));

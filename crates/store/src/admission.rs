@@ -267,6 +267,10 @@ impl Admission {
         self.0.lock().groups.iter().any(|group| !group.queues[class as usize].waiters.is_empty())
     }
 
+    pub fn count_waiting_requests(&self, class: Class) -> usize {
+        self.0.lock().groups.iter().map(|group| group.queues[class as usize].waiters.len()).sum()
+    }
+
     /// Returns whether no user or guest waits for the requests of `class`.
     pub fn is_deferrable(&self, class: Class) -> bool {
         class == Class::Gc || class == Class::Checkpoint && !self.0.lock().are_checkpoints_urgent

@@ -2,7 +2,7 @@
 
 use crate::request_window::Rank;
 
-/// From this `RLIMIT_NOFILE` on, every class has its full concurrency limit. Their sum is under half of it.
+/// With this many unreserved descriptors, every class has its full concurrency limit. Their sum is under half of it.
 pub(crate) const FULL_DESCRIPTOR_LIMIT: usize = 16384;
 const MIN_CONCURRENCY_LIMIT: usize = 16;
 
@@ -49,7 +49,7 @@ impl Class {
         matches!(self, Self::Recovery | Self::Control)
     }
 
-    /// Each request needs a connection, so the limits shrink with `descriptor_limit`, and leave most of it to guests.
+    /// Each request needs a connection, so the limits shrink with `descriptor_limit`, and leave over half of it to the API and to files.
     pub(crate) fn get_concurrency_limit(self, descriptor_limit: usize) -> usize {
         let full_limit = match self {
             Self::Heartbeat | Self::Stream => 64,

@@ -5,7 +5,7 @@ mod worker_pool;
 use std::pin::Pin;
 use std::time::Duration;
 
-use az::{SaturatingAs, StrictAs};
+use az::StrictAs;
 use tokio::sync::oneshot;
 
 use self::worker_pool::WorkerPool;
@@ -38,7 +38,7 @@ pub trait Environment: Send + Sync + 'static {
     /// Keys and salts come from it, so outside tests it is cryptographically secure.
     fn generate_random(&self) -> u64;
 
-    /// The number of file descriptors that the process may have open.
+    /// The number of file descriptors that the process may have open, less those that its guests have reserved.
     fn get_descriptor_limit(&self) -> usize {
         usize::MAX
     }
@@ -115,6 +115,7 @@ pub struct SystemEnvironment {
     recovery_workers: WorkerPool,
     background_workers: WorkerPool,
     background_io_workers: WorkerPool,
+    get_descriptor_limit: fn() -> usize,
 }
 
 impl SystemEnvironment {
@@ -128,14 +129,18 @@ impl SystemEnvironment {
             recovery_workers: WorkerPool::start("recovery", thread_count, BACKGROUND_NICE_INCREMENT),
             background_workers: WorkerPool::start("background", thread_count, BACKGROUND_NICE_INCREMENT),
             background_io_workers: WorkerPool::start("background-io", thread_count, BACKGROUND_NICE_INCREMENT),
+            get_descriptor_limit: || usize::MAX,
         }
+    }
+
+    pub fn with_descriptor_limit(self, get_descriptor_limit: fn() -> usize) -> Self {
+        Self { get_descriptor_limit, ..self }
     }
 }
 
 impl Environment for SystemEnvironment {
     fn get_descriptor_limit(&self) -> usize {
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        limit.unwrap_or(u64::MAX).saturating_as()
+        (self.get_descriptor_limit)()
     }
 
     fn get_boot_time(&self) -> Duration {

@@ -20,13 +20,29 @@ const BURST_REQUEST_COUNT: usize = 384;
 /// So many requests of recovery are a burst for all classes: the first reads of the recovered disks follow.
 const RECOVERY_BURST_REQUEST_COUNT: usize = 160;
 
+#[derive(Default)]
 struct RequestQueue {
+    /// As of the latest arrival.
     concurrency_limit: usize,
     running_count: usize,
     waiters: WaiterQueue<QueuePermit>,
 }
 
 type SharedQueue = Arc<Mutex<RequestQueue>>;
+
+impl RequestQueue {
+    /// `shared_queue` contains `self`.
+    fn admit_waiters(&mut self, shared_queue: &SharedQueue) {
+        while self.running_count < self.concurrency_limit
+            && let Some(waiter) = self.waiters.pop()
+        {
+            match waiter.send(QueuePermit(Some(shared_queue.clone()))) {
+                Ok(()) => self.running_count += 1,
+                Err(mut undelivered) => undelivered.0 = None,
+            }
+        }
+    }
+}
 
 /// Counts as running in its queue until it is dropped. `None` if it never reached its waiter.
 struct QueuePermit(Option<SharedQueue>);
@@ -35,26 +51,30 @@ impl Drop for QueuePermit {
     fn drop(&mut self) {
         let Some(shared_queue) = self.0.take() else { return };
         let mut queue = shared_queue.lock();
-        while let Some(waiter) = queue.waiters.pop() {
-            match waiter.send(QueuePermit(Some(shared_queue.clone()))) {
-                Ok(()) => return,
-                Err(mut undelivered) => undelivered.0 = None,
-            }
-        }
         queue.running_count -= 1;
+        queue.admit_waiters(&shared_queue);
     }
 }
 
-async fn enter_queue(shared_queue: &SharedQueue, owner: u128) -> QueuePermit {
+async fn enter_queue(shared_queue: &SharedQueue, owner: u128, concurrency_limit: usize) -> QueuePermit {
     let receiver = {
         let mut queue = shared_queue.lock();
-        if queue.running_count < queue.concurrency_limit {
+        queue.concurrency_limit = concurrency_limit;
+        queue.admit_waiters(shared_queue);
+        if queue.running_count < concurrency_limit {
             queue.running_count += 1;
             return QueuePermit(Some(shared_queue.clone()));
         }
         queue.waiters.push(owner, false)
     };
     receiver.await.expect("the queue outlives its waiters")
+}
+
+/// The requests of one class.
+#[derive(Debug, Clone, Copy)]
+pub struct Backlog {
+    pub running_count: usize,
+    pub waiting_count: usize,
 }
 
 /// The right to have one request in flight.
@@ -65,6 +85,7 @@ pub struct Permit {
 }
 
 pub(crate) struct Scheduler {
+    get_descriptor_limit: Box<dyn Fn() -> usize + Send + Sync>,
     queues: [SharedQueue; Class::ALL.len()],
     /// The host's own heartbeats do not queue behind the reads of other hosts' descriptors.
     heartbeat_writes: SharedQueue,
@@ -74,14 +95,11 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(descriptor_limit: usize) -> Self {
-        let create_queue = |class: Class| {
-            let concurrency_limit = class.get_concurrency_limit(descriptor_limit);
-            Arc::new(Mutex::new(RequestQueue { concurrency_limit, running_count: 0, waiters: WaiterQueue::default() }))
-        };
+    pub fn new(get_descriptor_limit: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         Self {
-            queues: Class::ALL.map(create_queue),
-            heartbeat_writes: create_queue(Class::Heartbeat),
+            get_descriptor_limit: Box::new(get_descriptor_limit),
+            queues: Default::default(),
+            heartbeat_writes: Arc::default(),
             admissions: Default::default(),
             throttles: std::array::from_fn(|_| Mutex::new(Throttle::new())),
         }
@@ -106,6 +124,12 @@ impl Scheduler {
 
     pub fn set_checkpoints_urgent(&self, is_urgent: bool) {
         self.admissions.iter().for_each(|admission| admission.set_checkpoints_urgent(is_urgent));
+    }
+
+    pub fn get_backlog(&self, class: Class) -> Backlog {
+        let window_count: usize = self.admissions.iter().map(|admission| admission.count_waiting_requests(class)).sum();
+        let queue = self.queues[class as usize].lock();
+        Backlog { running_count: queue.running_count, waiting_count: window_count + queue.waiters.len() }
     }
 
     pub fn is_recovery_waiting(&self) -> bool {
@@ -155,7 +179,12 @@ impl Scheduler {
             (Class::Heartbeat, Direction::Write) => &self.heartbeat_writes,
             _ => &self.queues[class as usize],
         };
-        Permit { _queue_permit: enter_queue(shared_queue, owner).await, _window_permit: window_permit, class }
+        let concurrency_limit = class.get_concurrency_limit((self.get_descriptor_limit)());
+        Permit {
+            _queue_permit: enter_queue(shared_queue, owner, concurrency_limit).await,
+            _window_permit: window_permit,
+            class,
+        }
     }
 }
 
@@ -169,7 +198,7 @@ mod tests {
     #[tokio::test]
     async fn leaves_half_of_a_low_descriptor_limit_free() {
         for descriptor_limit in [1024, 4096, FULL_DESCRIPTOR_LIMIT] {
-            let (scheduler, mut permits) = (Scheduler::new(descriptor_limit), Vec::new());
+            let (scheduler, mut permits) = (Scheduler::new(move || descriptor_limit), Vec::new());
             for class in Class::ALL.into_iter().filter(|class| !matches!(class, Class::Heartbeat | Class::Commit)) {
                 let acquire_permit = || scheduler.acquire_permit(class.into(), Direction::Read, "key");
                 permits.extend(std::iter::from_fn(|| tokio::task::unconstrained(acquire_permit()).now_or_never()));
@@ -180,8 +209,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn concurrency_limit_follows_the_unreserved_descriptors() {
+        let descriptor_limit = Arc::new(Mutex::new(2048));
+        let shared_limit = descriptor_limit.clone();
+        let scheduler = Scheduler::new(move || *shared_limit.lock());
+        let acquire =
+            || tokio::task::unconstrained(scheduler.acquire_permit(Class::Scan.into(), Direction::Read, "key"));
+        let mut running = Vec::from_iter(std::iter::from_fn(|| acquire().now_or_never()));
+        assert_eq!(running.len(), 128);
+        *descriptor_limit.lock() = 1024;
+        let mut waiting = Box::pin(acquire());
+        assert!((&mut waiting).now_or_never().is_none());
+        running.truncate(64);
+        assert!((&mut waiting).now_or_never().is_none());
+        *descriptor_limit.lock() = 2048;
+        assert!(acquire().now_or_never().is_some() && waiting.now_or_never().is_some());
+    }
+
+    #[tokio::test]
     async fn admits_owners_round_robin_and_skips_cancelled_waiters() {
-        let scheduler = Scheduler::new(usize::MAX);
+        let scheduler = Scheduler::new(|| usize::MAX);
         let acquire = |owner| {
             Box::pin(scheduler.acquire_permit(Requester { class: Class::Stream, owner }, Direction::Write, "key"))
         };
@@ -198,7 +245,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn refused_writes_limit_no_reads_and_make_recovery_wait() {
-        let scheduler = Scheduler::new(usize::MAX);
+        let scheduler = Scheduler::new(|| usize::MAX);
         (0..200).for_each(|index| scheduler.record_response(Direction::Write, &format!("{index}/key"), index % 2 == 1));
         let acquire =
             |direction| tokio::task::unconstrained(scheduler.acquire_permit(Class::Recovery.into(), direction, "key"));
@@ -214,7 +261,7 @@ mod tests {
 
     #[tokio::test]
     async fn heartbeat_does_not_wait_for_reads_of_its_class() {
-        let scheduler = Scheduler::new(usize::MAX);
+        let scheduler = Scheduler::new(|| usize::MAX);
         let acquire = |direction| scheduler.acquire_permit(Class::Heartbeat.into(), direction, "key").now_or_never();
         let reads = Vec::from_iter(std::iter::from_fn(|| acquire(Direction::Read)));
         assert_eq!(reads.len(), Class::Heartbeat.get_concurrency_limit(usize::MAX));
@@ -223,7 +270,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn throttles_reads_and_writes_separately() {
-        let scheduler = Scheduler::new(usize::MAX);
+        let scheduler = Scheduler::new(|| usize::MAX);
         (0..100).for_each(|index| scheduler.record_response(Direction::Write, "key", index % 2 == 0));
         assert!(scheduler.get_throttle_factor(Direction::Write) > 2.0);
         assert_eq!(scheduler.get_throttle_factor(Direction::Read), 1.0);

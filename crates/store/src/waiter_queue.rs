@@ -11,22 +11,28 @@ pub(crate) struct WaiterQueue<T> {
     retries: VecDeque<oneshot::Sender<T>>,
     owners: VecDeque<u128>,
     waiters: FxHashMap<u128, VecDeque<oneshot::Sender<T>>>,
+    length: usize,
 }
 
 impl<T> Default for WaiterQueue<T> {
     fn default() -> Self {
-        Self { retries: VecDeque::new(), owners: VecDeque::new(), waiters: FxHashMap::default() }
+        Self { retries: VecDeque::new(), owners: VecDeque::new(), waiters: FxHashMap::default(), length: 0 }
     }
 }
 
 impl<T> WaiterQueue<T> {
     pub fn is_empty(&self) -> bool {
-        self.retries.is_empty() && self.owners.is_empty()
+        self.length == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
     }
 
     /// A request that `is_retry` goes ahead of all owners' other requests.
     pub fn push(&mut self, owner: u128, is_retry: bool) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
+        self.length += 1;
         if is_retry {
             self.retries.push_back(sender);
         } else {
@@ -40,6 +46,7 @@ impl<T> WaiterQueue<T> {
     }
 
     pub fn pop(&mut self) -> Option<oneshot::Sender<T>> {
+        self.length = self.length.saturating_sub(1);
         self.retries.pop_front().or_else(|| {
             let owner = self.owners.pop_front()?;
             let waiters = self.waiters.get_mut(&owner).expect("a queued owner has waiters");

@@ -18,8 +18,7 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::{Queue, QueueState};
-use wakedisk_export::SharedFd;
-use wakedisk_export::Spawner;
+use wakedisk_export::{DescriptorReservation, SharedFd, Spawner};
 
 use crate::config::{FEATURES, MAX_QUEUE_COUNT, MAX_QUEUE_SIZE, encode_config};
 use crate::descriptors::{Notifier, accept_event_file, check_memory_file};
@@ -31,6 +30,8 @@ use crate::request::Disk;
 use crate::session::{DeviceConfig, InflightConfig, RingConfig};
 
 const UNSUPPORTED: Error = Error::InvalidOperation("the message is not supported");
+/// An inflight region, two memory regions and one queue. A VMM that sends more descriptors needs a further reservation.
+pub const SMALL_DEVICE_DESCRIPTOR_COUNT: usize = 5;
 
 pub struct Controller {
     disk: Arc<Disk>,
@@ -44,6 +45,8 @@ pub struct Controller {
     memory: MemoryTable,
     inflight: Option<InflightRegion>,
     rings: BTreeMap<u32, RingConfig>,
+    /// For the most descriptors that the device has had, so that a guest can always repeat its setup after a reset.
+    descriptors: DescriptorReservation,
     /// The running queues. Each returns the index of its next available request.
     tasks: BTreeMap<u32, (CancellationToken, oneshot::Receiver<u16>)>,
 }
@@ -69,6 +72,7 @@ impl Controller {
             memory: MemoryTable::default(),
             inflight: None,
             rings: BTreeMap::new(),
+            descriptors: DescriptorReservation::default(),
             tasks: BTreeMap::new(),
         }
     }
@@ -98,8 +102,15 @@ impl Controller {
             (controller.features, controller.protocol_features) = (config.features, config.protocol_features);
             controller.rings = config.rings;
             controller.inflight = config.inflight.map(InflightRegion::open).transpose()?;
-            config.regions.iter().try_for_each(|region| controller.memory.restore_region(region))
+            config.regions.iter().try_for_each(|region| controller.memory.restore_region(region))?;
+            controller.reserve_descriptors(|count| Ok(DescriptorReservation::reserve_unconditionally(count)))
         })
+    }
+
+    fn reserve_descriptors(&mut self, reserve: fn(usize) -> io::Result<DescriptorReservation>) -> io::Result<()> {
+        let event_count = self.rings.values().flat_map(|ring| [&ring.kick, &ring.call]).flatten().count();
+        let count = event_count + self.memory.regions().len() + usize::from(self.inflight.is_some());
+        self.descriptors.grow_to(count.saturating_sub(SMALL_DEVICE_DESCRIPTOR_COUNT), reserve)
     }
 
     fn update_ring<T>(&mut self, index: u32, update: impl FnOnce(&mut RingConfig) -> T) -> Result<T> {
@@ -107,6 +118,7 @@ impl Controller {
             return Err(Error::InvalidParam);
         }
         let result = update(self.stop_ring(index)?);
+        self.reserve_descriptors(DescriptorReservation::reserve_for_guest).map_err(Error::ReqHandlerError)?;
         self.start_ring(index)?;
         Ok(result)
     }
@@ -116,6 +128,7 @@ impl Controller {
             self.stop_ring(index)?;
         }
         update(self).map_err(Error::ReqHandlerError)?;
+        self.reserve_descriptors(DescriptorReservation::reserve_for_guest).map_err(Error::ReqHandlerError)?;
         self.rings.keys().copied().collect::<Vec<_>>().into_iter().try_for_each(|index| self.start_ring(index))
     }
 

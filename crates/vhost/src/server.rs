@@ -26,7 +26,7 @@ use wakedisk_export::{
 };
 
 use crate::URI_SCHEME;
-use crate::control::Controller;
+use crate::control::{Controller, SMALL_DEVICE_DESCRIPTOR_COUNT};
 use crate::descriptors::Notifier;
 use crate::request::Disk;
 use crate::session::{DeviceConfig, Session};
@@ -69,6 +69,10 @@ impl Export {
 }
 
 impl Server {
+    /// The descriptors that are reserved for each connection: its socket and its notification channel, twice each, and
+    /// those of a small device.
+    pub const CONNECTION_DESCRIPTOR_COUNT: usize = 4 + SMALL_DEVICE_DESCRIPTOR_COUNT;
+
     /// Serves `device` at `socket_path`, with mode 0600. Must be called within a Tokio runtime.
     ///
     /// The guest sees the first 20 bytes of `serial` as the disk's serial number.
@@ -94,10 +98,15 @@ impl Server {
             is_abandoned: false.into(),
         });
         let served_export = export.clone();
-        let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
-            let scope = served_export.disk.device.get_guest_scope();
-            scope.instrument(serve_connection(served_export.clone(), connection, shutdown))
-        })?;
+        let listener = Listener::start(
+            socket_path,
+            predecessor,
+            Self::CONNECTION_DESCRIPTOR_COUNT,
+            move |connection, shutdown| {
+                let scope = served_export.disk.device.get_guest_scope();
+                scope.instrument(serve_connection(served_export.clone(), connection, shutdown))
+            },
+        )?;
         Ok(Self { uri: format_socket_uri(URI_SCHEME, serial, listener.path()), export, listener })
     }
 

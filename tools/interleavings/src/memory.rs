@@ -6,8 +6,7 @@ fn wakes_every_writer_when_memory_is_released() {
         let budget = Arc::new(MemoryBudget::new(4096));
         crate::run_threads(3, async |_| {
             let account = MemoryAccount::new(budget.clone());
-            let _admission = account.wait_for_capacity().await;
-            drop(account.charge_buffer(vec![0; 8192]));
+            drop(account.admit_write(8192).await.charge_buffer(vec![0; 8192]));
         });
         assert_eq!(budget.get_used_bytes(), 0);
     });
@@ -24,8 +23,8 @@ fn wakes_the_writes_of_one_disk_after_partial_releases_and_cancellations() {
         crate::run_threads(4, async |index| match buffers.get(index) {
             Some(buffer) => drop(buffer.lock().take()),
             None => {
-                drop(crate::run_with_timeout(Default::default(), account.wait_for_capacity()).await);
-                drop(account.wait_for_capacity().await);
+                drop(crate::run_with_timeout(Default::default(), account.admit_write(1)).await);
+                drop(account.admit_write(1).await);
             }
         });
         assert!(account.has_capacity() && budget.waiters.lock().is_empty());

@@ -3,7 +3,7 @@ include!(concat!(env!("OUT_DIR"), "/scheduler.rs"));
 #[test]
 fn neither_loses_nor_duplicates_a_permit_when_waiters_are_cancelled() {
     crate::check_schedules(|| {
-        let (scheduler, class, holder) = (Scheduler::new(usize::MAX), Class::Heartbeat, Mutex::new(None));
+        let (scheduler, class, holder) = (Scheduler::new(|| usize::MAX), Class::Heartbeat, Mutex::new(None));
         // One permit remains.
         let initial_count = class.get_concurrency_limit(usize::MAX) - 1;
         scheduler.queues[class as usize].lock().running_count = initial_count;

@@ -19,6 +19,7 @@ use super::state::{Access, State};
 use crate::error::{EngineError, Result};
 use crate::packs::layer::Layer;
 use crate::packs::writer::PackWriter;
+use crate::util::memory::WriteCharge;
 
 enum Change {
     Block(u64, Bytes),
@@ -74,7 +75,7 @@ impl Drop for BlockWatch<'_> {
 
 impl Disk {
     /// Copies whole blocks into charged buffers. Blocks of zeros become holes.
-    fn append_blocks(&self, changes: &mut Changes, first_block: u64, data: &[u8]) {
+    fn append_blocks(charge: &mut WriteCharge, changes: &mut Changes, first_block: u64, data: &[u8]) {
         let mut block = first_block;
         // Small buffers keep one surviving block from holding on to a whole large write.
         for part in data.chunks(CHUNK_SIZE.strict_as::<usize>()) {
@@ -82,7 +83,7 @@ impl Disk {
             for (index, block_data) in part.chunks(BLOCK_SIZE).enumerate() {
                 match changes.last_mut() {
                     _ if block_data != [0; BLOCK_SIZE] => {
-                        let buffer = buffer.get_or_insert_with(|| self.memory.charge_buffer(part.to_vec()));
+                        let buffer = buffer.get_or_insert_with(|| charge.charge_buffer(part.to_vec()));
                         changes.push(Change::Block(block, buffer.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)));
                     }
                     Some(Change::Zeroes(blocks)) if blocks.end == block => blocks.end += 1,
@@ -139,13 +140,13 @@ impl Disk {
     }
 
     pub(super) fn try_write_blocks(&self, offset: u64, data: &[u8]) -> bool {
-        if !offset.is_multiple_of(BLOCK_BYTES) || !data.len().is_multiple_of(BLOCK_SIZE) || !self.memory.has_capacity()
-        {
+        if !offset.is_multiple_of(BLOCK_BYTES) || !data.len().is_multiple_of(BLOCK_SIZE) {
             return false;
         }
+        let Some(mut charge) = self.memory.try_admit_write(data.len() as u64) else { return false };
         let blocks = get_block_range(&(offset..offset + data.len() as u64));
         let mut changes = Changes::new();
-        self.append_blocks(&mut changes, blocks.start, data);
+        Self::append_blocks(&mut charge, &mut changes, blocks.start, data);
         let mut copy = self.copy_to_journal(changes.iter().map(Change::to_journal_change));
         let is_writable =
             |state: &State| state.access == Access::ReadWrite && !state.is_quiesced && state.layers.has_journal_space();
@@ -153,12 +154,11 @@ impl Disk {
         state.map(|mut state| self.apply_changes(&mut state, blocks, changes, &mut copy)).is_some()
     }
 
-    /// The result must be kept until the write's memory is charged.
-    async fn wait_for_memory(&self) -> Result<Option<impl Send>, EngineError> {
-        if self.memory.has_capacity() {
-            return Ok(None);
+    async fn wait_for_memory(&self, byte_count: u64) -> Result<WriteCharge<'_>, EngineError> {
+        match self.memory.try_admit_write(byte_count) {
+            Some(charge) => Ok(charge),
+            None => self.run_until_closed(self.memory.admit_write(byte_count)).await,
         }
-        self.run_until_closed(self.memory.wait_for_capacity()).await.map(Some)
     }
 
     /// Releases the disk as a takeover does, because it lacks a completed write. Every later request fails.
@@ -196,10 +196,12 @@ impl Disk {
             let watch = (!partial_blocks.is_empty()).then(|| BlockWatch::new(self, &partial_blocks));
             let reads = partial_blocks.iter().map(|block| self.read_bytes(block * BLOCK_BYTES, BLOCK_SIZE));
             let old_blocks = futures::future::try_join_all(reads).await?;
-            let admission = self.wait_for_memory().await?;
             if self.wait_for_journal_space().await? {
                 continue;
             }
+            let block_count = if data.is_some() { blocks.end - blocks.start } else { partial_blocks.len() as u64 };
+            let mut charge = self.wait_for_memory(block_count * BLOCK_BYTES).await?;
+            self.wait_for_journal_space().await?;
             let mut changes = Changes::new();
             for (block, old_data) in partial_blocks.iter().zip(old_blocks) {
                 let block_start = block * BLOCK_BYTES;
@@ -211,11 +213,11 @@ impl Disk {
                     Some(data) => target.copy_from_slice(data),
                     None => target.fill(0),
                 }
-                self.append_blocks(&mut changes, *block, &merged);
+                Self::append_blocks(&mut charge, &mut changes, *block, &merged);
             }
             if !whole_blocks.is_empty() {
                 match get_data(whole_blocks.start * BLOCK_BYTES..whole_blocks.end * BLOCK_BYTES) {
-                    Some(data) => self.append_blocks(&mut changes, whole_blocks.start, data),
+                    Some(data) => Self::append_blocks(&mut charge, &mut changes, whole_blocks.start, data),
                     None => changes.push(Change::Zeroes(whole_blocks.clone())),
                 }
             }
@@ -237,7 +239,7 @@ impl Disk {
                     Access::Paused => Some(state.epoch()),
                 }
             };
-            drop((changes, admission));
+            drop((changes, charge));
             match paused_epoch {
                 Some(epoch) => self.run_until_closed(self.durability.wait_for_epoch_after(epoch)).await?,
                 None => self.unquiesce().await?,

@@ -215,3 +215,35 @@ async fn compressed_blocks_survive_overwrites_trims_and_checkpoints() {
         join_all(disks.iter().map(|(disk, image)| cluster.assert_content(disk.name().as_str(), image))).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_writes_stay_within_the_limit_and_leave_a_share_to_light_disks() {
+    const MEMORY_LIMIT: u32 = 32 << 20;
+    const WRITE_SIZE: usize = 1 << 20;
+    let cluster = Cluster::default();
+    let host = cluster.start_configured_host(|config| config.memory_limit = MEMORY_LIMIT.into()).await;
+    let light_disk = host.create_awake_disk("light").await;
+    let bulk_disks = join_all((0..48).map(async |index| host.create_awake_disk(&format!("bulk-{index}")).await)).await;
+    // The uploads complete one after another, as on a full link.
+    let mut idle_at = tokio::time::Instant::now();
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Put && request.key.starts_with("packs/")).then(|| {
+            idle_at = idle_at.max(tokio::time::Instant::now()) + Duration::from_millis(100);
+            Fault::DelayRequest(idle_at - tokio::time::Instant::now())
+        })
+    });
+    let writers = Vec::from_iter(bulk_disks.into_iter().map(|disk| {
+        tokio::spawn(async move {
+            for index in 0..3 {
+                disk.write((index * WRITE_SIZE) as u64, vec![1; WRITE_SIZE].into()).await.unwrap();
+            }
+        })
+    }));
+    let start = tokio::time::Instant::now();
+    while !writers.iter().all(tokio::task::JoinHandle::is_finished) {
+        sleep(Duration::from_millis(20)).await;
+        let write = light_disk.write(0, vec![1; 16 * BLOCK_SIZE].into());
+        assert!(futures::FutureExt::now_or_never(write).is_some(), "the light disk waits after {:?}", start.elapsed());
+        assert!(host.get_metric("dirty_bytes") <= MEMORY_LIMIT.into() && start.elapsed() < Duration::from_secs(30));
+    }
+}

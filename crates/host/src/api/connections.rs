@@ -15,15 +15,14 @@ use std::time::Duration;
 use axum::Extension;
 use axum::middleware::AddExtension;
 use axum_server::accept::Accept;
-use az::SaturatingAs;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 use tower_layer::Layer;
 use wakedisk_api::ErrorKind;
+use wakedisk_export::get_unreserved_descriptor_count;
 
 use crate::auth::tokens::Principal;
 use crate::error::{HostError, HostResult};
@@ -32,10 +31,6 @@ const MAX_ANONYMOUS_COUNT: usize = 4096;
 const MAX_CLIENT_COUNT: usize = 16384;
 /// A connection whose client accepts no byte of a response for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-
-fn get_descriptor_limit() -> usize {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_as::<usize>()
-}
 
 #[derive(Default)]
 struct State {
@@ -95,7 +90,7 @@ impl<S> Accept<TcpStream, S> for ConnectionTable {
 
 impl ConnectionTable {
     fn add_connection<T>(&self, peer: Option<SocketAddr>, stream: T) -> BoundedStream<T> {
-        let max_count = MAX_ANONYMOUS_COUNT.min(get_descriptor_limit() / 8);
+        let max_count = MAX_ANONYMOUS_COUNT.min(get_unreserved_descriptor_count() / 8);
         let (mut state, (sender, displaced)) = (self.0.lock(), oneshot::channel());
         state.next_id += 1;
         let connection = Connection { table: self.clone(), id: state.next_id, peer };
@@ -123,7 +118,7 @@ impl Connection {
 
     /// Counts the connection as one of `principal`, unless an earlier request had a token. Fails at the limit.
     pub fn assign_principal(&self, principal: &Principal) -> HostResult<()> {
-        let max_count = MAX_CLIENT_COUNT.min(get_descriptor_limit() / 4);
+        let max_count = MAX_CLIENT_COUNT.min(get_unreserved_descriptor_count() / 4);
         self.table.0.lock().assign_principal(self.id, principal, max_count)
     }
 }

@@ -19,6 +19,7 @@ use crate::cluster::peers::PROBE_TIMEOUT;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::limiter::cap_limits;
+use crate::operation_queue::OperationKind;
 
 /// A burst of wakes shares one listing of this age at most.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(2);
@@ -194,7 +195,13 @@ impl Daemon {
 
     pub async fn wake_on_this_host(&self, name: &DiskName, request: &WakeRequest) -> HostResult<Attachment> {
         let request = WakeRequest { limits: cap_limits(request.limits, self.get_limit_ceiling()), ..request.clone() };
-        self.run_with_timeout(self.exports.wake_disk(name, &request)).await
+        let wake = self.exports.wake_disk(name, &request);
+        // A forced wake is recovery, whose store requests rank above those of the queue.
+        if request.force {
+            self.run_with_timeout(wake).await
+        } else {
+            self.run_admitted(OperationKind::Wake, wake).await
+        }
     }
 
     async fn wake_at_url(

@@ -20,6 +20,8 @@ pub struct Restrictions {
     /// The default rate limits of the disk's holder are a ceiling.
     are_limits_capped: bool,
     tenant: Option<Arc<TenantScope>>,
+    /// That of a `prefix=` token. It is not forwarded.
+    name_prefix: Option<Arc<str>>,
 }
 
 fn parse_tenant_scope(header: &HeaderValue) -> HostResult<TenantScope> {
@@ -35,6 +37,10 @@ impl Restrictions {
         let forwarded_tenant = headers.get(TENANT_SCOPE_HEADER).map(parse_tenant_scope).transpose()?;
         Ok(Self {
             tenant: principal.and_then(Principal::get_tenant_scope).or(forwarded_tenant).map(Arc::new),
+            name_prefix: match principal {
+                Some(Principal::Disks { prefix, .. }) => Some(prefix.as_str().into()),
+                _ => None,
+            },
             version: headers.get(VERSION_HEADER).map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned()),
             are_limits_capped: matches!(principal, Some(Principal::Disks { .. }))
                 || headers.contains_key(CAPPED_LIMITS_HEADER),
@@ -43,6 +49,12 @@ impl Restrictions {
 
     pub fn get_current() -> Self {
         CURRENT_RESTRICTIONS.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// Returns the name under which the request takes turns with others on an overloaded host.
+    pub fn get_owner(&self) -> Arc<str> {
+        let tenant_name = self.tenant.as_ref().map(|scope| scope.tenant.as_str().into());
+        tenant_name.or_else(|| self.name_prefix.clone()).unwrap_or_default()
     }
 
     pub fn version(&self) -> Option<&str> {

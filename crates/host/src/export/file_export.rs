@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::AttachmentId;
+use wakedisk_export::DescriptorReservation;
 use wakedisk_fuse::{FileOptions, MountClient, Owner, Server, Session};
 
 use crate::export::access::allow_search;
@@ -36,6 +37,7 @@ pub struct FileExport {
     server: Mutex<Arc<Server>>,
     /// Whether the mount is no longer this value's to remove: a later export of the attachment may have the same one.
     is_mount_released: AtomicBool,
+    _descriptors: DescriptorReservation,
 }
 
 fn start_server(
@@ -64,6 +66,9 @@ pub async fn remove_mount(
 }
 
 impl FileExport {
+    /// The connections to the kernel and to the mount service.
+    pub const DESCRIPTOR_COUNT: usize = 2;
+
     /// Continues `predecessor`, or the file that an earlier process has left, or else mounts a new one.
     pub async fn bind(
         directory: Arc<SocketDirectory>,
@@ -108,6 +113,7 @@ impl FileExport {
             path,
             server: server.into(),
             is_mount_released,
+            _descriptors: DescriptorReservation::reserve_unconditionally(Self::DESCRIPTOR_COUNT),
         })
     }
 

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use wakedisk_api::Protocol;
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{AttachmentId, Disk};
+use wakedisk_export::DescriptorReservation;
 use wakedisk_journal::Storage;
 
 use crate::export::access::{grant_access, resolve_user};
@@ -96,6 +97,14 @@ impl Sockets for UnixSockets {
                  flushes, and `losetup` where a device is needed"
             ),
         }
+    }
+
+    fn reserve_descriptors(&self, protocol: Protocol) -> std::io::Result<DescriptorReservation> {
+        DescriptorReservation::reserve_for_wake(match protocol {
+            Protocol::Nbd => 1 + wakedisk_nbd::Server::CONNECTION_DESCRIPTOR_COUNT,
+            Protocol::VhostUserBlk => 1 + wakedisk_vhost::Server::CONNECTION_DESCRIPTOR_COUNT,
+            Protocol::File | Protocol::BlockDevice => FileExport::DESCRIPTOR_COUNT,
+        })
     }
 
     async fn resolve_user(&self, user: String) -> anyhow::Result<u32> {

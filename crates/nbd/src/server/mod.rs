@@ -47,6 +47,9 @@ struct Export {
 }
 
 impl Server {
+    /// The descriptors that are reserved for each connection.
+    pub const CONNECTION_DESCRIPTOR_COUNT: usize = 1;
+
     /// Serves `device` as `export_name` at `socket_path`, with mode 0600. Must be called within a Tokio runtime.
     ///
     /// Every other name is refused, including the empty default name.
@@ -63,9 +66,14 @@ impl Server {
     ) -> io::Result<Self> {
         let export =
             Arc::new(Export { name: export_name.to_owned(), device, transmission_lock: TransmissionLock::default() });
-        let listener = Listener::start(socket_path, predecessor, move |connection, shutdown| {
-            export.device.get_guest_scope().instrument(serve_connection(export.clone(), connection, shutdown))
-        })?;
+        let listener = Listener::start(
+            socket_path,
+            predecessor,
+            Self::CONNECTION_DESCRIPTOR_COUNT,
+            move |connection, shutdown| {
+                export.device.get_guest_scope().instrument(serve_connection(export.clone(), connection, shutdown))
+            },
+        )?;
         Ok(Self { uri: format_unix_uri(export_name, listener.path()), listener })
     }
 

@@ -80,6 +80,39 @@ async fn host_near_its_descriptor_limit_refuses_wakes() {
     assert_unavailable_until_repair(&fixture, "file descriptors", || _ = set_limit(original_limit)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guests_of_all_admitted_wakes_connect_and_leave_descriptors_to_the_store_and_the_api() {
+    const LIMIT: u64 = 400;
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let (client, pid) = (fixture.get_host(0).client().clone(), fixture.get_host(0).get_process().pid());
+    let limit = Rlimit { current: Some(LIMIT), ..getrlimit(Resource::Nofile) };
+    prlimit(Pid::from_raw(pid.strict_as::<i32>()), Resource::Nofile, limit).unwrap();
+    let mut attachments = Vec::new();
+    let error = loop {
+        let name = format!("disk-{}", attachments.len());
+        client.create_disk(&name, DISK_SIZE).await.unwrap();
+        match client.wake_disk(&name, &WakeRequest::default()).await {
+            Ok(attachment) => attachments.push(attachment),
+            Err(error) => break error,
+        }
+    };
+    assert!(error.kind == ErrorKind::HostUnavailable && error.message.contains("guests have reserved"), "{error}");
+    assert_eq!(attachments.len() as u64, LIMIT / 4);
+    // Further connections of some guests take no descriptor that another guest, the store or the API needs.
+    let (early, late) = attachments.split_at(attachments.len() / 2);
+    let paths = early.iter().flat_map(|attachment| [&attachment.socket_path; 10]);
+    let _idle_streams = Vec::from_iter(paths.map(|path| std::os::unix::net::UnixStream::connect(path).unwrap()));
+    for attachment in late {
+        let guest = connect_client(attachment).await;
+        guest.write(0, DATA).await.unwrap();
+        await_with_timeout("the flush", guest.flush()).await.unwrap();
+    }
+    let new_client = Client::new(client.api_url(), fixture.cluster.token()).unwrap();
+    new_client.sleep_disk(&early[0].disk).await.unwrap();
+    let count_descriptors = || fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+    assert!(count_descriptors() < LIMIT - 16, "{} descriptors are open", count_descriptors());
+}
+
 #[tokio::test]
 async fn stop_waits_for_a_descriptor_for_the_header_of_a_deleted_journal() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;

@@ -13,6 +13,7 @@ mod host_states;
 mod isolation;
 mod lost_responses;
 mod names;
+mod overload;
 mod preconditions;
 mod quotas;
 mod regressions;

@@ -20,6 +20,7 @@ use crate::auth::restrictions::Restrictions;
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
+use crate::operation_queue::OperationKind;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -57,7 +58,9 @@ async fn delete_disk(
     QueryParameters(query): QueryParameters<DiscardQuery>,
 ) -> HostResult<StatusCode> {
     refuse_used_replica(&daemon, &name).await?;
-    daemon.run_with_timeout(daemon.engine.soft_delete_disk_with(&name, query.discard_unflushed)).await?;
+    daemon
+        .run_admitted(OperationKind::Deletion, daemon.engine.soft_delete_disk_with(&name, query.discard_unflushed))
+        .await?;
     tracing::info!(disk = %name, "disk was deleted");
     Ok(StatusCode::NO_CONTENT)
 }
@@ -76,7 +79,11 @@ async fn purge_disk(
 ) -> HostResult<StatusCode> {
     refuse_used_replica(&daemon, &name).await?;
     match (id.map(parse_disk_id).transpose()?, damaged) {
-        (id, false) => daemon.run_with_timeout(purge_or_forward(&daemon, &name, id, discard_unflushed, origin)).await?,
+        (id, false) => {
+            daemon
+                .run_admitted(OperationKind::Deletion, purge_or_forward(&daemon, &name, id, discard_unflushed, origin))
+                .await?
+        }
         (None, true) if Restrictions::get_current().version().is_some() => {
             return Err(HostError::invalid_argument(
                 "a damaged head has no version: send a deadline with damaged=true",

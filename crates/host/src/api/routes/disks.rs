@@ -25,6 +25,7 @@ use crate::error::{HostError, HostResult};
 use crate::export::Phase;
 use crate::export::exports::find_guest;
 use crate::export::limiter::{cap_limits, merge_limits};
+use crate::operation_queue::OperationKind;
 
 /// How long a status waits for the confirmation that this host still holds the disk.
 const OWNERSHIP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -124,7 +125,7 @@ async fn create_disk(
     let tenant = principal.resolve_tenant(parse_tenant(request.tenant.as_deref())?)?;
     let creation =
         daemon.engine.create_disk_with(&name, DiskSpecification { size: request.size, labels: request.labels, tenant });
-    Ok(Json(describe_creation(daemon.run_with_timeout(creation).await?)))
+    Ok(Json(describe_creation(daemon.run_admitted(OperationKind::Creation, creation).await?)))
 }
 
 /// Set and remove labels of an awake or sleeping disk

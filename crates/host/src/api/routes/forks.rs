@@ -16,6 +16,7 @@ use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 use crate::export::limiter::cap_limits;
+use crate::operation_queue::OperationKind;
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(create_fork)).routes(routes!(fork_current_content))
@@ -146,11 +147,14 @@ async fn fork_on_this_host(
         wake.on.as_ref().is_none_or(|name| *name == daemon.name) && wake.if_content_version.is_none()
     };
     let Some(wake) = wake.filter(is_combined) else {
-        return daemon.run_with_timeout(daemon.engine.fork_disk(fork.clone())).await.map(describe_creation);
+        return daemon
+            .run_admitted(OperationKind::Creation, daemon.engine.fork_disk(fork.clone()))
+            .await
+            .map(describe_creation);
     };
     let wake = WakeRequest { limits: cap_limits(wake.limits, daemon.get_limit_ceiling()), ..wake.clone() };
     let (creation, attachment) =
-        daemon.run_with_timeout(daemon.exports.fork_and_wake_disk(fork.clone(), &wake)).await?;
+        daemon.run_admitted(OperationKind::Creation, daemon.exports.fork_and_wake_disk(fork.clone(), &wake)).await?;
     Ok(Creation { attachment, ..describe_creation(creation) })
 }
 

@@ -17,6 +17,7 @@ use super::extract::{JsonBody, NamePath, Origin, PathSegments, QueryParameters, 
 use crate::auth::tokens::Principal;
 use crate::daemon::Daemon;
 use crate::error::HostResult;
+use crate::operation_queue::OperationKind;
 
 type SnapshotPath = PathSegments<(String, String)>;
 
@@ -104,7 +105,7 @@ async fn create_expiring_snapshot(
     principal.check_snapshot_name(&name)?;
     let lifetime = request.expires_in_seconds.map(|seconds| Duration::from_secs(seconds.get().into()));
     let create = daemon.engine.create_snapshot_with(&disk, &name, lifetime, request.accept_last_flush);
-    let result = daemon.run_with_timeout(create).await;
+    let result = daemon.run_admitted(OperationKind::Creation, create).await;
     let send_request =
         async |client: wakedisk_api::Client| client.create_expiring_snapshot(disk.as_str(), &request).await;
     origin.forward_to_holder(&daemon, result.map(|info| describe_snapshot(&disk, info)), send_request).await.map(Json)
@@ -125,7 +126,7 @@ async fn delete_snapshot(
     let (disk, snapshot) = parse_snapshot_path(path)?;
     principal.check_snapshot_name(&snapshot)?;
     refuse_used_replica(&daemon, &disk).await?;
-    let result = daemon.run_with_timeout(daemon.engine.delete_snapshot(&disk, &snapshot)).await;
+    let result = daemon.run_admitted(OperationKind::Deletion, daemon.engine.delete_snapshot(&disk, &snapshot)).await;
     let send_request =
         async |client: wakedisk_api::Client| client.delete_snapshot(disk.as_str(), snapshot.as_str()).await;
     origin.forward_to_holder(&daemon, result, send_request).await.map(|()| StatusCode::NO_CONTENT)

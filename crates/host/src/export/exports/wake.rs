@@ -38,7 +38,7 @@ impl Exports {
         self.run_exclusively(name, async move |this, name| {
             let start = Instant::now();
             let is_repeated = this.get_export(&name).is_some();
-            let mut _admission = this.admit_wake(&name, is_repeated)?;
+            let mut _admission = this.admit_wake(&name, request.protocol, is_repeated)?;
             let options = this.resolve_options(&request).await.map_err(|error| this.refuse_options(&error))?;
             if this.get_export(&name).is_none() {
                 this.check_sockets().await?;
@@ -48,7 +48,7 @@ impl Exports {
                 disk
             } else {
                 if is_repeated {
-                    _admission = this.admit_wake(&name, false)?;
+                    _admission = this.admit_wake(&name, request.protocol, false)?;
                 }
                 this.engine.wake_disk_if(&name, mode, expected_version).await?
             };
@@ -87,7 +87,7 @@ impl Exports {
             if this.get_export(&name).is_some() {
                 return Ok((this.engine.fork_disk(fork).await?, None));
             }
-            let _admission = this.admit_wake(&name, false)?;
+            let _admission = this.admit_wake(&name, request.protocol, false)?;
             this.check_sockets().await?;
             let (creation, disk) = this.engine.fork_and_wake_disk(fork).await?;
             let Some(disk) = disk else { return Ok((creation, None)) };
@@ -114,7 +114,7 @@ impl Exports {
     }
 
     /// Counts a wake of `name` as pending until the result is dropped, or refuses it. One that `is_repeated` adds no disk.
-    fn admit_wake(&self, name: &DiskName, is_repeated: bool) -> HostResult<impl Sized + use<'_>> {
+    fn admit_wake(&self, name: &DiskName, protocol: Protocol, is_repeated: bool) -> HostResult<impl Sized + use<'_>> {
         let mut state = self.state.lock();
         let added_count = usize::from(!is_repeated);
         let other_count = state.get_awake_count() - usize::from(state.exports.contains_key(name));
@@ -126,8 +126,13 @@ impl Exports {
         } else if added_count > 0 && other_count >= max_count {
             format!("has reached its --max-awake-disks of {max_count}")
         } else {
-            state.pending_wake_count += added_count;
-            return Ok(DropGuard(move || self.state.lock().pending_wake_count -= added_count));
+            match (!is_repeated).then(|| self.sockets.reserve_descriptors(protocol)).transpose() {
+                Ok(descriptors) => {
+                    state.pending_wake_count += added_count;
+                    return Ok((DropGuard(move || self.state.lock().pending_wake_count -= added_count), descriptors));
+                }
+                Err(error) => format!("is full: {error}; `prlimit --nofile` raises it"),
+            }
         };
         Err(HostError::new(ErrorKind::HostUnavailable, format!("host {} {refusal}", self.config.engine.host_name)))
     }
