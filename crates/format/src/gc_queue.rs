@@ -103,6 +103,28 @@ impl PurgeNotice {
     }
 }
 
+/// The key of a marker: the host of `log_id` has begun or completed a comparison of the ids of all disks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct IdScanKey {
+    pub is_complete: bool,
+    pub log_id: LogId,
+}
+
+impl IdScanKey {
+    pub const PREFIX: &str = "gc/id-scans/";
+
+    /// Complete scans sort first.
+    pub fn format_key(self) -> String {
+        format!("{}{}-{}", Self::PREFIX, if self.is_complete { "complete" } else { "started" }, self.log_id)
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let (state, log_id) = key.strip_prefix(Self::PREFIX)?.split_once('-')?;
+        Some(Self { is_complete: state == "complete", log_id: log_id.parse().ok()? })
+            .filter(|parsed| parsed.format_key() == key)
+    }
+}
+
 impl GcEntry {
     pub fn from_key(key: &DiskKey) -> Self {
         Self { key: Some(key.clone()), ..Self::default() }

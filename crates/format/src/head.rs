@@ -248,7 +248,7 @@ pub struct Head {
     pub successor: Option<Successor>,
     /// In a tombstone that has a successor, an ancestor whose packs it has inherited. The ancestors in between have none.
     pub shortcut: Option<Parent>,
-    /// In a tombstone that has a successor, the descendant whose `shortcut` names it. GC follows no other shortcut.
+    /// In a tombstone that has a successor, the descendant whose `shortcut` names it.
     pub shortcut_successor: Option<Successor>,
     /// Drawn by each restore, so that it can recognize its own swap.
     pub restore_nonce: u64,
@@ -342,6 +342,11 @@ impl Head {
     /// Returns whether this disk or one of its descendants can name packs of its ancestors.
     pub fn is_pin_needed(&self) -> bool {
         self.state != DiskState::Deleted || self.count_snapshots() > 0 || self.successor.is_some()
+    }
+
+    /// Returns the newest descendant that this tombstone knows to have inherited its packs.
+    pub fn get_farthest_successor(&self) -> Option<&Successor> {
+        self.shortcut_successor.as_ref().or(self.successor.as_ref())
     }
 
     /// Returns the id that the content has unless it is `inherited_content`.

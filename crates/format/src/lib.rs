@@ -42,7 +42,7 @@ pub use cipher::{KEY_SIZE, KeyBytes, KeyId, SecretKey, SectionCipher};
 pub use format1::FORMAT_1_FINAL_TOMBSTONE_SIZE;
 pub use gc_queue::{
     GC_AUDIT_KEY, GC_CLOCK_KEY, GC_QUEUE_PREFIX, GcAudit, GcBatch, GcBatchKey, GcClock, GcEntry, GcScan, GcTimer,
-    PurgeNotice,
+    IdScanKey, PurgeNotice,
 };
 pub use head::{
     BaseTenant, ContentId, DiskState, DiskTenant, Head, Holder, InheritedContent, Labels, LastHolder, Parent, Pin,

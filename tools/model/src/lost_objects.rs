@@ -35,7 +35,7 @@ pub enum Rule {
     CheckForksOfHead,
     /// Nothing of a disk is deleted while another head with its id needs it.
     CheckOtherHeads,
-    /// GC follows a shortcut only if the ancestor names the tombstone that has it.
+    /// GC follows a shortcut only if the successors of the ancestor lead to the tombstone that has it.
     ConfirmShortcutAtAncestor,
     /// GC deletes no pack that only a later version of the head can have uploaded.
     KeepPacksOfLaterVersion,
@@ -174,7 +174,16 @@ impl LostObjectsModel {
     fn is_needed_by_fork(&self, bucket: &Bucket, disk: usize) -> bool {
         let owner = bucket[disk + 1..DISK_COUNT].iter().find(|head| head.is_none_or(|head| !head.has_successor));
         let is_referenced = disk == 0 && owner.is_some_and(|head| head.is_none_or(Head::has_root));
-        has_ancestors(bucket, disk) || is_referenced && self.has_rule(Rule::ReleaseOnlyUnreferenced)
+        !self.is_chain_finished(bucket, disk)
+            && (has_ancestors(bucket, disk) || is_referenced && self.has_rule(Rule::ReleaseOnlyUnreferenced))
+    }
+
+    /// Returns whether the last successor of the fork of `disk` needs nothing, as in [`crate::forks`].
+    fn is_chain_finished(&self, bucket: &Bucket, disk: usize) -> bool {
+        let owner_index = (disk + 1..DISK_COUNT).find(|index| bucket[*index].is_none_or(|head| !head.has_successor));
+        owner_index.is_some_and(|index| {
+            bucket[index].is_some_and(|head| !head.is_pin_needed() && !self.has_unknown_fork(bucket, index, head))
+        })
     }
 
     fn is_pack_owned(&self, bucket: &Bucket, disk: usize) -> bool {
@@ -210,7 +219,8 @@ impl LostObjectsModel {
         if head.state == HeadState::Creating {
             head.state = HeadState::Cancelled;
         } else if head.has_successor {
-            head.has_successor = is_pinned && (has_pack || self.is_needed_by_fork(bucket, disk));
+            head.has_successor = is_pinned
+                && (has_pack && !self.is_chain_finished(bucket, disk) || self.is_needed_by_fork(bucket, disk));
         } else if head.snapshot.is_some() && (!is_pinned || head.state == HeadState::Tombstone) {
             (head.snapshot, head.has_successor) = (None, is_pinned);
         } else if self.has_unknown_fork(bucket, disk, head)

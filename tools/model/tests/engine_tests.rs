@@ -205,6 +205,7 @@ fn maps_each_rule_of_forks_to_an_engine_test() {
         FinalizeOnlyWithoutPacks: "space::frees_what_a_chain_of_forks_has_overwritten",
         FinalizeOnlyAfterParent:
             "rules::successors::keeps_the_pin_of_a_tombstone_without_packs_whose_successor_reads_an_ancestor",
+        FinalizeAfterLastSuccessor: "inheritance::keeps_a_chain_whose_last_successor_is_purged_but_has_forks",
     }
 }
 

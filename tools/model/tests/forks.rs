@@ -102,4 +102,5 @@ define_rule_tests! {
     requires_compare_successor_id: CompareSuccessorId, TRANSFERS, VISIBLE_PACKS_EXIST;
     requires_finalize_only_without_packs: FinalizeOnlyWithoutPacks, TRANSFERS, VISIBLE_PACKS_EXIST;
     requires_finalize_only_after_parent: FinalizeOnlyAfterParent, TRANSFERS, VISIBLE_PACKS_EXIST;
+    requires_finalize_after_last_successor: FinalizeAfterLastSuccessor, TRANSFERS, VISIBLE_PACKS_EXIST;
 }

@@ -11,8 +11,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::keys::IndexKind;
 use wakedisk_format::{
-    DiskId, DiskKey, DiskName, DiskState, Head, SnapshotId, SnapshotName, SnapshotObjectId, Successor,
-    is_finalized_object, keys,
+    DiskId, DiskKey, DiskName, DiskState, Head, SnapshotId, SnapshotName, SnapshotObjectId, is_finalized_object, keys,
 };
 use wakedisk_store::{ETag, Environment, Object, Requester, Store, WriteOutcome};
 
@@ -23,7 +22,6 @@ use super::index_writer::IndexWriter;
 use super::listing::explain_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
-use crate::pacing::gc_rate::RateLimit;
 use crate::pacing::hedging::{HedgeBudget, MAX_METADATA_COPY_COUNT};
 use crate::protocol;
 use crate::protocol::snapshot_pages::{IdentifiedPage, extract_pages, inline_pages, restore_unchanged_pages};
@@ -303,41 +301,6 @@ impl HeadStore {
         match self.read_head(requester, key).await? {
             Some(stored) => Ok(stored),
             None => Err(explain_missing_object(&self.store, requester, &keys::format_head_key(key), 0).await),
-        }
-    }
-
-    /// Returns the ancestors that have transferred their packs to `head`, directly or through one another, nearest
-    /// first. Those that a shortcut skips have no packs. Rule `CompareSuccessorId`.
-    ///
-    /// GC passes a `rate_limit`, as to [`Self::resolve_ancestor`], and then follows only the shortcuts that their ancestor
-    /// confirms: another one may be left over from before a restore of the bucket. Rule `ConfirmShortcutAtAncestor`.
-    pub async fn find_inherited_disks(
-        &self,
-        requester: Requester,
-        head: &Head,
-        rate_limit: Option<RateLimit<'_>>,
-    ) -> Result<Vec<StoredHead>> {
-        let mut inherited: Vec<StoredHead> = Vec::new();
-        loop {
-            let child = inherited.last().map_or(head, |stored| &stored.head);
-            let is_child =
-                |successor: &Option<Successor>| successor.as_ref().is_some_and(|next| next.disk_id == child.id);
-            if let Some(link) = &child.shortcut {
-                let ancestor = self.resolve_ancestor(requester, link, rate_limit).await?;
-                match ancestor.filter(|ancestor| ancestor.head.successor.is_some()) {
-                    None => return Ok(inherited),
-                    Some(ancestor) if rate_limit.is_none() || is_child(&ancestor.head.shortcut_successor) => {
-                        inherited.push(ancestor);
-                        continue;
-                    }
-                    Some(_) => {}
-                }
-            }
-            let Some(link) = &child.parent else { return Ok(inherited) };
-            match self.resolve_ancestor(requester, link, rate_limit).await? {
-                Some(ancestor) if is_child(&ancestor.head.successor) => inherited.push(ancestor),
-                _ => return Ok(inherited),
-            }
         }
     }
 

@@ -62,7 +62,7 @@ pub(crate) async fn list_confirmed_page(
     prefix: &str,
     after: Option<&str>,
     limit: usize,
-    is_checked: fn(&[ListedObject], usize) -> bool,
+    is_checked: impl Fn(&[ListedObject], usize) -> bool + Copy,
 ) -> Result<ListPage> {
     let list_and_check = || async move {
         let page = list_merged_page(store, requester, prefix, after, limit).await;

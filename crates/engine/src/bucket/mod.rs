@@ -1,10 +1,12 @@
 //! Typed access to heads, pins, descriptors and slots. No other module builds their keys.
 
+mod ancestors;
 mod checkpoint_tables;
 mod cluster_id;
 mod content_version;
 mod deleter;
 mod descriptors;
+mod duplicate_ids;
 mod export_id;
 mod format_gate;
 mod gc_queue;
@@ -37,6 +39,7 @@ pub use self::content_version::ContentVersion;
 pub(crate) use self::content_version::check_content_version;
 pub(crate) use self::deleter::{DeleteError, Deleter, KeyGroup};
 pub(crate) use self::descriptors::{DescriptorStore, DescriptorWrite, StoredDescriptor};
+pub(crate) use self::duplicate_ids::IdScan;
 pub use self::export_id::ExportId;
 pub(crate) use self::format_gate::{FormatGate, FormatStage};
 pub(crate) use self::gc_queue::{

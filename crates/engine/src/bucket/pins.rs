@@ -19,19 +19,25 @@ const MAX_FULLY_CHECKED_PIN_COUNT: usize = 16;
 pub(crate) struct PinCursor {
     prefix: String,
     last_key: Option<String>,
+    /// Snapshot ids are random, so no corruption turns the key of a pin into that of another of these.
+    known_snapshot_ids: Arc<BTreeSet<SnapshotId>>,
 }
 
 impl PinCursor {
+    fn from_prefix(prefix: String) -> Self {
+        Self { prefix, last_key: None, known_snapshot_ids: Arc::default() }
+    }
+
     pub fn from_bucket() -> Self {
-        Self { prefix: "pins/".to_owned(), last_key: None }
+        Self::from_prefix("pins/".to_owned())
     }
 
     pub fn from_disk(disk_id: DiskId) -> Self {
-        Self { prefix: keys::format_disk_pins_prefix(disk_id), last_key: None }
+        Self::from_prefix(keys::format_disk_pins_prefix(disk_id))
     }
 
     pub fn from_snapshot(disk_id: DiskId, snapshot_id: SnapshotId) -> Self {
-        Self { prefix: keys::format_snapshot_pins_prefix(disk_id, snapshot_id), last_key: None }
+        Self::from_prefix(keys::format_snapshot_pins_prefix(disk_id, snapshot_id))
     }
 }
 
@@ -134,9 +140,15 @@ impl PinStore<'_> {
         _ = self.store.try_delete(self.requester, &Self::list_object_keys(pin)).await;
     }
 
-    /// Returns the snapshots of the disk `disk_id` that have a pin or its copy. No snapshot takes more than one LIST.
-    pub async fn list_pinned_snapshots(self, disk_id: DiskId) -> Result<BTreeSet<SnapshotId>> {
-        let (mut ids, mut next_cursor) = (BTreeSet::new(), Some(PinCursor::from_disk(disk_id)));
+    /// Returns the snapshots of the disk `disk_id` that have a pin or its copy. No snapshot takes more than one page, and
+    /// those in `known_ids` take no GET.
+    pub async fn list_pinned_snapshots(
+        self,
+        disk_id: DiskId,
+        known_ids: &BTreeSet<SnapshotId>,
+    ) -> Result<BTreeSet<SnapshotId>> {
+        let cursor = PinCursor { known_snapshot_ids: Arc::new(known_ids.clone()), ..PinCursor::from_disk(disk_id) };
+        let (mut ids, mut next_cursor) = (BTreeSet::new(), Some(cursor));
         while let Some(cursor) = next_cursor {
             let pins;
             (pins, next_cursor) = self.list_page_with_copies(cursor, MAX_KEYS_PER_REQUEST).await?;
@@ -151,12 +163,13 @@ impl PinStore<'_> {
 
     /// Returns at most `limit` pins, and the next page's cursor unless this page is the last.
     pub async fn list_page(self, cursor: PinCursor, limit: usize) -> Result<(Vec<PinId>, Option<PinCursor>)> {
-        let PinCursor { prefix, last_key } = cursor;
+        let PinCursor { prefix, last_key, known_snapshot_ids } = cursor;
+        let is_checked = |objects: &[ListedObject], index| is_checked(objects, index, &known_snapshot_ids);
         let mut page =
             list_confirmed_page(self.store, self.requester, &prefix, last_key.as_deref(), limit, is_checked).await?;
         let pins = page.objects.iter().filter_map(|object| keys::parse_pin_key(&object.key)).collect();
         let last_key = page.objects.pop().map(|object| object.key).or(last_key);
-        Ok((pins, page.is_truncated.then_some(PinCursor { prefix, last_key })))
+        Ok((pins, page.is_truncated.then_some(PinCursor { prefix, last_key, known_snapshot_ids })))
     }
 
     /// Like [`Self::list_page`], but adds up to `limit` pins of which only the copy was listed. No GET has confirmed those.
@@ -166,6 +179,7 @@ impl PinStore<'_> {
         limit: usize,
     ) -> Result<(Vec<PinId>, Option<PinCursor>)> {
         let (prefix, after) = (cursor.prefix.clone(), cursor.last_key.clone());
+        let known_snapshot_ids = cursor.known_snapshot_ids.clone();
         let (copy_prefix, copy_after) =
             (keys::convert_to_pin_copy_key(&prefix), after.as_deref().map(keys::convert_to_pin_copy_key));
         let list_copies = self.store.list_page(self.requester, &copy_prefix, copy_after.as_deref(), limit);
@@ -180,7 +194,7 @@ impl PinStore<'_> {
         pins.retain(|pin| end.as_ref().is_none_or(|end| Some(keys::format_pin_key(*pin)) <= *end));
         pins.sort_by_cached_key(|pin| keys::format_pin_key(*pin));
         pins.dedup();
-        Ok((pins, end.map(|last_key| PinCursor { prefix, last_key })))
+        Ok((pins, end.map(|last_key| PinCursor { prefix, last_key, known_snapshot_ids })))
     }
 
     /// Returns the pins of exports in one page of all pins, and the key after which the next page starts.
@@ -196,10 +210,12 @@ fn has_export_owner_id(pin: PinId) -> bool {
     u128::from(pin.owner_id) >> 64 == EXPORT_OWNER_PREFIX.into()
 }
 
-/// A long page only tells which snapshots have a pin, so it suffices to check the first key of each, and the cursor.
-fn is_checked(objects: &[ListedObject], index: usize) -> bool {
+/// A long page only tells which snapshots have a pin, so it suffices to check the first key of each unknown one, and the
+/// cursor.
+fn is_checked(objects: &[ListedObject], index: usize, known_ids: &BTreeSet<SnapshotId>) -> bool {
     let get_directory = |index: usize| objects[index].key.rsplit_once('/').map(|(directory, _)| directory);
     objects.len() <= MAX_FULLY_CHECKED_PIN_COUNT
         || [0, objects.len() - 1].contains(&index)
         || get_directory(index) != get_directory(index - 1)
+            && keys::parse_pin_key(&objects[index].key).is_none_or(|pin| !known_ids.contains(&pin.snapshot_id))
 }

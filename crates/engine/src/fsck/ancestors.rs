@@ -18,7 +18,7 @@ impl Checker<'_> {
         }
         let inherited = match self.has_intact_parent(head) {
             true => Vec::new(),
-            false => self.fsck.heads.find_inherited_disks(REQUESTER, head, None).await?,
+            false => self.fsck.heads.find_inherited_disks(REQUESTER, head, None, usize::MAX).await?,
         };
         let listings = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).map(|id| self.list_packs(id));
         Ok(futures::future::join_all(listings).await.into_iter().flatten().collect())

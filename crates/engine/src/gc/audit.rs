@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 use wakedisk_format::{DiskState, Head};
 use wakedisk_store::SaturatingDuration;
 
@@ -21,9 +21,9 @@ pub(super) async fn run_audit(collector: Arc<Collector>) {
     let config = &collector.config.gc;
     loop {
         let entries = collector.queue.take_audit_entries(config.audit_interval).await;
-        let (sender, receiver) = oneshot::channel();
-        collector.start_job(entries, Vec::new(), Scope::Scan, |operation_count| _ = sender.send(operation_count));
-        let pass_count = receiver.await.unwrap_or_default() as f64 / OPERATIONS_PER_PASS;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        collector.start_job(entries, Vec::new(), Scope::Scan, move |operation_count| _ = sender.send(operation_count));
+        let pass_count = receiver.recv().await.unwrap_or_default() as f64 / OPERATIONS_PER_PASS;
         let pause =
             config.pass_interval.saturating_mul_f64(pass_count).min(config.audit_interval).max(config.pass_interval);
         tokio::time::sleep(collector.environment.add_jitter(pause.saturating_mul(4) / 3)).await;

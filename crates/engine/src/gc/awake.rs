@@ -264,9 +264,14 @@ impl<'a> AwakeDiskCollector<'a> {
         if inherited.is_empty() {
             return Ok(());
         }
-        let result = context.write_shortcuts(&mut inherited, &self.with_inventory(|inventory| inventory.clone())).await;
+        let inventory = self.with_inventory(|inventory| inventory.clone());
+        let result = context.write_shortcuts(&mut inherited, &inventory).await;
         self.roots.ancestor_preconditions = context.create_preconditions(&inherited);
-        result
+        result?;
+        if let Some(key) = context.find_releasable_ancestor(&inherited, &inventory).await? {
+            context.collector.request_collection(&key);
+        }
+        Ok(())
     }
 
     /// Frees what the guest has overwritten since its last flush. Sets `head` to the version that it works from.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use az::StrictAs;
 use wakedisk_format::{AccessHistory, Fragment, Location, ManifestRef, PackId, RunRef};
 
+pub(super) use self::victims::MAX_ANCESTOR_COUNT;
 use super::GcContext;
 use super::roots::Roots;
 use crate::config::EngineConfig;

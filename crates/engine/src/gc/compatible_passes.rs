@@ -41,8 +41,8 @@ pub(super) async fn run_compatible_passes(collector: Arc<Collector>) {
         };
         let mut batches = stream_heads(collector).filter_map(select_head).ready_chunks(MAX_ENTRIES_PER_BATCH).boxed();
         while let Some(entries) = batches.next().await {
-            let permit = acquire_permits(&backlog, entries.len()).await;
-            collector.start_job(entries, Vec::new(), Scope::Scan, |_| drop(permit));
+            let mut permit = acquire_permits(&backlog, entries.len()).await;
+            collector.start_job(entries, Vec::new(), Scope::Scan, move |_| drop(permit.split(permit.num_permits())));
         }
         GcContext::new(collector, GcPriority::Sleeping).sweep_export_pins(|_| true).await;
     }

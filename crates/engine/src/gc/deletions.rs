@@ -74,7 +74,7 @@ impl GcContext<'_> {
             Some((stream::iter(self.take_batches(failed, created_count - previous_count)), created_count))
         };
         let admit_batch = move |(batch, charged_count): (Vec<PendingDeletion>, usize)| async move {
-            self.charge_operations(charged_count).await;
+            self.charge_deletions(charged_count).await;
             self.collector.deleter.admit_batches(self.priority, batch.len()).map(move |range| batch[range].to_vec())
         };
         let send_request = move |batch| self.delete_shared_batch(batch, failed);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -14,19 +14,27 @@ use wakedisk_store::Class;
 use super::{CONCURRENT_DISK_COUNT, DiskOutcome, GcContext, Scope, compute_hash};
 use crate::protocol::head::is_held_by;
 
+/// A job leaves the rest of a chain to another one, so that its batches do not accumulate.
+const MAX_JOB_ROUND_COUNT: usize = 32;
+
 impl<'a> GcContext<'a> {
     /// Returns the entries of the disks whose merges or compactions are due, if `is_maintenance_deferred`.
     pub(super) async fn process_entries(mut self, mut entries: BoxStream<'a, GcEntry>) -> Vec<GcEntry> {
         let (mut maintenance_entries, mut followed_keys) = (Vec::new(), BTreeSet::<DiskKey>::new());
+        let mut owner_keys = BTreeSet::new();
         for round in 0.. {
             // A scan of all heads reaches the successors by itself.
             let is_successor_followed = round > 0 || self.scope == Scope::Entry;
-            let process_entry = move |entry| self.process_entry(entry, is_successor_followed);
+            let process_entry = move |entry: GcEntry| {
+                let is_followed_owner =
+                    self.job.is_some() && entry.key.as_ref().is_some_and(|key| owner_keys.contains(key));
+                GcContext { is_followed_owner, ..self }.process_entry(entry, is_successor_followed)
+            };
             let mut outcomes = entries.map(process_entry).buffer_unordered(CONCURRENT_DISK_COUNT);
-            let (mut affected_disks, mut has_transferred) = (BTreeSet::new(), false);
+            let (mut affected_disks, mut owners, mut has_transferred) = (BTreeSet::new(), Vec::new(), false);
             while let Some(outcome) = outcomes.next().await {
                 affected_disks.extend(outcome.affected_disks);
-                affected_disks.extend(outcome.owner.filter(|key| followed_keys.insert(key.clone())));
+                owners.extend(outcome.owner);
                 maintenance_entries.extend(outcome.maintenance_entry);
                 has_transferred |= outcome.has_transferred;
             }
@@ -34,7 +42,12 @@ impl<'a> GcContext<'a> {
             if has_transferred {
                 followed_keys.clear();
             }
+            owners.retain(|key| followed_keys.insert(key.clone()) && affected_disks.insert(key.clone()));
+            owner_keys = BTreeSet::from_iter(owners);
             if affected_disks.is_empty() || self.is_dry_run {
+                break;
+            } else if round == MAX_JOB_ROUND_COUNT && self.job.is_some() {
+                join_all(affected_disks.iter().map(|key| self.collector.queue.request_stored_collection(key))).await;
                 break;
             }
             entries = stream::iter(affected_disks).map(|key| GcEntry::from_key(&key)).boxed();
@@ -51,8 +64,11 @@ impl<'a> GcContext<'a> {
         let is_merged = |key: &&DiskKey| {
             self.is_maintenance_deferred && self.scope == Scope::Entry && entry == GcEntry::from_key(key)
         };
-        let examination =
-            entry.key.as_ref().filter(is_merged).map(|key| collector.state.examination_locks.begin_examination(key));
+        // The examination of an affected disk does not follow its successors, so it serves no other entry.
+        let state = &collector.state;
+        let locks = if self.is_followed_owner { &state.owner_locks } else { &state.examination_locks };
+        let begin_examination = |key| locks.begin_examination(key, self.is_affected_disk);
+        let examination = entry.key.as_ref().filter(is_merged).map(begin_examination);
         let examination_guard = OptionFuture::from(examination).await;
         if matches!(examination_guard, Some(None)) {
             return DiskOutcome::default();
@@ -84,6 +100,9 @@ impl<'a> GcContext<'a> {
         let follow_up = follow_up.into_inner();
         if self.is_dry_run {
             return outcome;
+        }
+        if outcome.is_follow_up_credited && self.scope == Scope::Entry {
+            collector.state.limiter.add_read_credit();
         }
         if let Some(etag) = outcome.version.as_ref().filter(|_| outcome.is_settled || !follow_up.is_empty()) {
             collector.record_examined_version(compute_hash((&entry.key, etag)));

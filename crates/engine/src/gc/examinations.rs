@@ -16,8 +16,9 @@ pub(super) struct ExaminationLocks {
 }
 
 impl ExaminationLocks {
-    /// Waits for the running examination of `key`. Returns `None` if another one has begun after this call, and has ended.
-    pub async fn begin_examination(&self, key: &DiskKey) -> Option<OwnedMutexGuard<u64>> {
+    /// Waits for the running examination of `key`. Returns `None` if `is_mergeable`, and another one has begun after this
+    /// call, and has ended.
+    pub async fn begin_examination(&self, key: &DiskKey, is_mergeable: bool) -> Option<OwnedMutexGuard<u64>> {
         let request_number = self.request_count.fetch_add(1, Relaxed) + 1;
         let lock = {
             let mut locks = self.locks.lock();
@@ -29,7 +30,7 @@ impl ExaminationLocks {
             lock
         };
         let mut guard = lock.lock_owned().await;
-        if *guard >= request_number {
+        if is_mergeable && *guard >= request_number {
             return None;
         }
         *guard = self.request_count.load(Relaxed);

@@ -2,16 +2,17 @@
 //!
 //! The transfer of the ancestors' packs lags behind such a chain, but a copy needs no ownership. Every few forks, the first
 //! holder therefore copies the live data of the sparse inherited packs, and the packs are freed once their transfer arrives.
+//! It also empties the smallest ancestors, because each examination of the chain reads and lists all that have packs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use wakedisk_format::{DiskState, Head, PackUsage};
+use wakedisk_format::{DiskId, DiskState, Head, PackUsage};
 use wakedisk_store::Class;
 
-use super::compaction::{Victim, sort_sparsest_first};
+use super::compaction::{MAX_ANCESTOR_COUNT, Victim, sort_sparsest_first};
 use super::{AWAKE_STEP_COUNT, Collector, GcContext};
 use crate::bucket::{PinCursor, PinStore};
 use crate::disk::Disk;
@@ -24,7 +25,7 @@ const GENERATION_INTERVAL: u64 = 4;
 /// Above the ratio of ordinary compaction, so that a chain with which that keeps up is left to it.
 const TRIGGER_RATIO: f64 = 1.5;
 /// Each takes a LIST.
-const MAX_ANCESTOR_COUNT: usize = 64;
+const MAX_LISTED_ANCESTOR_COUNT: usize = 64;
 
 /// Starts the task that compacts the inherited packs of `disk`, if that is its turn. `head` is the version that has first
 /// opened it. A sleep or a snapshot waits for the task, so that the next fork starts from its result.
@@ -47,6 +48,25 @@ pub(super) fn start_chain_compaction(collector: &Arc<Collector>, disk: &Arc<Disk
         }
         drop(guard);
     });
+}
+
+/// Returns the ancestors in `live_bytes` to empty, smallest first. Their data is at most `max_bytes`. Beyond the first few,
+/// none is larger than all previous ones together, so each byte is copied a logarithmic number of times.
+fn select_surplus_ancestors(live_bytes: &BTreeMap<DiskId, u64>, max_bytes: u64) -> BTreeSet<DiskId> {
+    let mut ancestors = Vec::from_iter(live_bytes.iter().filter(|_| live_bytes.len() > MAX_ANCESTOR_COUNT));
+    ancestors.sort_by_key(|(_, bytes)| **bytes);
+    let (mut selected_ids, mut total_bytes) = (BTreeSet::new(), 0);
+    for (disk_id, bytes) in ancestors.into_iter().take(MAX_LISTED_ANCESTOR_COUNT) {
+        if total_bytes + bytes > max_bytes
+            || selected_ids.len() as u64 >= 2 * GENERATION_INTERVAL && *bytes > total_bytes
+        {
+            break;
+        }
+        total_bytes += bytes;
+        selected_ids.insert(*disk_id);
+    }
+    // Emptying a single one would only move its data.
+    if selected_ids.len() > 1 { selected_ids } else { BTreeSet::new() }
 }
 
 impl GcContext<'_> {
@@ -91,14 +111,18 @@ impl GcContext<'_> {
         Ok(false)
     }
 
-    /// Returns the sparse packs that `head` references, sparsest first, if they waste enough space.
+    /// Returns the sparse packs that `head` references, sparsest first, if they waste enough space, and those of surplus
+    /// ancestors.
     async fn select_chain_victims(self, head: &Head) -> Result<Vec<Victim>> {
         let (collector, manifests) = (self.collector, vec![head.manifest.clone()]);
         let change =
             stream_usage_changes(&collector.packs.pages, self.get_requester(), manifests, 1).try_next().await?;
         let usage: PackUsage = change.map(|change| change.live_bytes).unwrap_or_default();
-        let disk_ids =
-            BTreeSet::from_iter(usage.keys().map(|pack| pack.disk_id)).into_iter().take(MAX_ANCESTOR_COUNT).collect();
+        let mut ancestor_bytes = BTreeMap::<DiskId, u64>::new();
+        usage.iter().for_each(|(pack, bytes)| *ancestor_bytes.entry(pack.disk_id).or_default() += bytes);
+        let surplus_ids =
+            select_surplus_ancestors(&ancestor_bytes, AWAKE_STEP_COUNT as u64 * collector.config.pack_size / 2);
+        let disk_ids = ancestor_bytes.into_keys().take(MAX_LISTED_ANCESTOR_COUNT).chain(surplus_ids.clone()).collect();
         let inventory = self.list_packs(&disk_ids).await.into_iter();
         let mut victims =
             Vec::from_iter(inventory.filter_map(|(pack, size)| Some(Victim::new(pack, size, *usage.get(&pack)?))));
@@ -106,7 +130,8 @@ impl GcContext<'_> {
         let dead_bytes = victims.iter().map(|victim| victim.size).sum::<u64>() - live_bytes;
         let is_due = dead_bytes > collector.config.gc.min_compaction_bytes
             && dead_bytes as f64 > live_bytes as f64 * (TRIGGER_RATIO - 1.0);
-        victims.retain(|victim| is_due && victim.size as f64 > victim.live_bytes as f64 * TRIGGER_RATIO);
+        let is_sparse = |victim: &Victim| victim.size as f64 > victim.live_bytes as f64 * TRIGGER_RATIO;
+        victims.retain(|victim| is_due && is_sparse(victim) || surplus_ids.contains(&victim.pack.disk_id));
         sort_sparsest_first(&mut victims);
         Ok(victims)
     }

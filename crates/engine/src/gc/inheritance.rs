@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use tokio::time::Instant;
-use wakedisk_format::{DiskId, Head, ManifestRef, PackId, RunRef, Successor};
+use wakedisk_format::{DiskId, DiskKey, Head, ManifestRef, PackId, Parent, RunRef, Successor};
 
 use super::GcContext;
 use super::roots::{Roots, STORED_EXTENT_SIZE, get_own_runs};
 use crate::bucket::{StoredHead, has_confirmed_packs};
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::packs::inventory::Inventory;
 use crate::protocol;
 
@@ -69,11 +69,21 @@ pub(super) fn find_erasure_pack(head: &Head, roots: &Roots) -> Option<PackId> {
     is_due.then(|| get_own_runs(&roots.disk_ids, &head.manifest)[0].directory.pack)
 }
 
+/// Returns a link of one of `inherited` to the ancestor `disk_id`.
+fn find_link(inherited: &[StoredHead], disk_id: DiskId) -> Option<Parent> {
+    let mut links = inherited.iter().flat_map(|stored| stored.head.shortcut.iter().chain(&stored.head.parent));
+    links.find(|link| link.disk_id == disk_id).cloned()
+}
+
 impl GcContext<'_> {
     /// Returns the ancestors that have transferred their packs to `head`, nearest first.
     pub(super) async fn find_inherited_disks(self, head: &Head) -> Result<Vec<StoredHead>> {
-        let inherited =
-            self.collector.heads.find_inherited_disks(self.get_requester(), head, Some(self.get_rate_limit())).await?;
+        self.find_nearest_inherited_disks(head, usize::MAX).await
+    }
+
+    pub(super) async fn find_nearest_inherited_disks(self, head: &Head, max_count: usize) -> Result<Vec<StoredHead>> {
+        let (heads, rate_limit) = (&self.collector.heads, Some(self.get_rate_limit()));
+        let inherited = heads.find_inherited_disks(self.get_requester(), head, rate_limit, max_count).await?;
         self.charge_operations(inherited.len() + usize::from(head.parent.is_some())).await;
         Ok(inherited)
     }
@@ -110,29 +120,54 @@ impl GcContext<'_> {
         Ok(false)
     }
 
-    /// Lets later reads of `inherited` skip those between the first and the last that have no packs in `inventory`.
-    /// Keeps `inherited` at the versions that it writes.
+    /// Lets later reads of `inherited` skip those between the first and the last that have no packs in `inventory`, and
+    /// removes these from the indexes. Keeps `inherited` at the versions that it writes.
     pub(super) async fn write_shortcuts(self, inherited: &mut [StoredHead], inventory: &Inventory) -> Result<()> {
         let is_needed =
             |index: &usize| [0, inherited.len() - 1].contains(index) || has_packs(inventory, inherited[*index].head.id);
         let indices: Vec<usize> = (0..inherited.len()).filter(is_needed).collect();
+        // Whoever preempts one of these swaps is collecting the same chain.
+        let context = GcContext { follow_up: None, ..self };
         for pair in indices.windows(2).filter(|pair| pair[1] > pair[0] + 1) {
-            if self.has_any_confirmed_packs(&inherited[pair[0] + 1..pair[1]]).await? {
+            let skipped = pair[0] + 1..pair[1];
+            if self.has_any_confirmed_packs(&inherited[skipped.clone()]).await? {
                 continue;
             }
-            let (mut stored, Head { shortcut, parent, .. }) =
-                (inherited[pair[0]].clone(), &inherited[pair[1] - 1].head);
-            let link = shortcut.iter().chain(parent).find(|link| link.disk_id == inherited[pair[1]].head.id);
-            let mut head = stored.head.clone();
-            protocol::head::set_shortcut(&mut head, link.expect("the next ancestor was found by this link").clone());
-            if head != stored.head && !self.swap_head(&mut stored, head).await? {
+            let Some(link) = find_link(inherited, inherited[pair[1]].head.id) else { continue };
+            // No later examination reaches them.
+            for batch in inherited[skipped].chunks(CONCURRENT_LISTING_COUNT) {
+                try_join_all(batch.iter().map(|stored| self.retire_tombstone(stored))).await?;
+            }
+            let (mut stored, mut head) = (inherited[pair[0]].clone(), inherited[pair[0]].head.clone());
+            protocol::head::set_shortcut(&mut head, link);
+            if head != stored.head && !context.swap_head(&mut stored, head).await? {
                 continue;
             }
             let mut head = inherited[pair[1]].head.clone();
             protocol::head::confirm_shortcut(&mut head, Successor { key: stored.key.clone(), disk_id: stored.head.id });
             inherited[pair[0]] = stored;
-            self.swap_head(&mut inherited[pair[1]], head).await?;
+            context.swap_head(&mut inherited[pair[1]], head).await?;
         }
         Ok(())
+    }
+
+    /// Another version of `stored` is that of a collector which removes the entries too.
+    async fn retire_tombstone(self, stored: &StoredHead) -> Result<()> {
+        match self.remove_index_entries(stored, true).await {
+            Err(EngineError::Conflict(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns the key of the oldest of `inherited` if it has no packs in `inventory`, and can therefore become final.
+    pub(super) async fn find_releasable_ancestor(
+        self,
+        inherited: &[StoredHead],
+        inventory: &Inventory,
+    ) -> Result<Option<DiskKey>> {
+        let Some(oldest) = inherited.last().filter(|oldest| !has_packs(inventory, oldest.head.id)) else {
+            return Ok(None);
+        };
+        Ok((!self.has_ancestors(&oldest.head).await?).then(|| oldest.key.clone()))
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use az::{SaturatingAs, StrictAs};
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wakedisk_format::{DiskKey, GcBatchKey, GcEntry, LogId};
@@ -47,7 +47,9 @@ pub(super) async fn run_requests(collector: Arc<Collector>) {
         let requests = collector.queue.wait_for_requests().await;
         let entries = requests.list_entries();
         match backlog.clone().try_acquire_many_owned(entries.len().saturating_as()) {
-            Ok(permit) => collector.start_job(entries, requests.batches, Scope::Entry, |_| drop(permit)),
+            Ok(mut permit) => {
+                collector.start_job(entries, requests.batches, Scope::Entry, move |_| drop(permit.split(1)))
+            }
             Err(_) => collector.defer_requests(requests).await,
         }
     }
@@ -83,11 +85,11 @@ impl Collector {
             return self.take_notice(key, recipient).await;
         }
         let Some(batch) = self.queue.read_unclaimed_batch(key).await else { return };
-        let permit = acquire_permits(backlog, batch.entries.len()).await;
+        let mut permit = acquire_permits(backlog, batch.entries.len()).await;
         if let Some(mut batch) = self.queue.read_unclaimed_batch(key).await
             && self.queue.renew_claim(&mut batch).await
         {
-            self.start_job(batch.entries.clone(), vec![batch], Scope::Entry, |_| drop(permit));
+            self.start_job(batch.entries.clone(), vec![batch], Scope::Entry, move |_| drop(permit.split(1)));
         }
     }
 
@@ -121,26 +123,20 @@ impl Collector {
         futures::join!(store_entries, super::purge_notices::store_notice(self));
     }
 
-    /// Processes `entries`, and then deletes `batches`. Calls `on_examined` with the number of operations so far before the
-    /// merges and compactions, which can take minutes.
+    /// Processes `entries`, and then deletes `batches`. No entry waits for another, except in a scan. After each entry or
+    /// scan, calls `on_examined` with the number of operations so far, before the merges and compactions, which can take minutes.
     pub(super) fn start_job(
         self: &Arc<Self>,
         entries: Vec<GcEntry>,
         batches: Vec<StoredBatch>,
         scope: Scope,
-        on_examined: impl FnOnce(usize) + Send + 'static,
+        on_examined: impl FnMut(usize) + Send + 'static,
     ) {
         let collector = self.clone();
         self.supervisor.spawn_task("GC job", async move {
             let job = Job { batches: batches.into(), ..Job::default() };
             let context = GcContext { job: Some(&job), scope, ..GcContext::new(&collector, GcPriority::Sleeping) };
-            let process_entries = async {
-                collector.restore_timers(&entries).await;
-                let context = GcContext { is_maintenance_deferred: true, ..context };
-                let maintenance_entries = context.process_entries(stream::iter(entries).boxed()).await;
-                on_examined(job.operation_count.load(Relaxed));
-                join_all(maintenance_entries.into_iter().map(|entry| context.maintain_entry(entry))).await;
-            };
+            let process_entries = context.process_job(entries, on_examined).boxed();
             tokio::select! {
                 biased;
                 () = process_entries => {}
@@ -181,6 +177,22 @@ impl Collector {
 }
 
 impl GcContext<'_> {
+    /// See [`Collector::start_job`].
+    async fn process_job(self, entries: Vec<GcEntry>, on_examined: impl FnMut(usize) + Send) {
+        self.collector.restore_timers(&entries).await;
+        let groups = match self.scope {
+            Scope::Entry => entries.into_iter().map(|entry| vec![entry]).collect(),
+            Scope::Scan | Scope::Request => vec![entries],
+        };
+        let (context, on_examined) = (GcContext { is_maintenance_deferred: true, ..self }, &Mutex::new(on_examined));
+        let process_group = move |entries: Vec<GcEntry>| async move {
+            let maintenance_entries = context.process_entries(stream::iter(entries).boxed()).boxed().await;
+            on_examined.lock()(self.job.map_or(0, |job| job.operation_count.load(Relaxed)));
+            join_all(maintenance_entries.into_iter().map(|entry| context.maintain_entry(entry))).await;
+        };
+        join_all(groups.into_iter().map(process_group)).await;
+    }
+
     /// Makes sure that some host examines the disk at `key` if this one fails before the end of its job.
     pub(super) async fn store_intent(self, key: &DiskKey) {
         if let Some(job) = self.job.filter(|job| job.intent_keys.lock().insert(key.clone())) {

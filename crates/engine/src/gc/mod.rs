@@ -15,6 +15,7 @@ mod examinations;
 mod follow_up;
 mod fork_chains;
 mod gaps;
+mod id_scans;
 mod inheritance;
 mod jobs;
 mod late_puts;
@@ -41,9 +42,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use az::SaturatingAs;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, GcEntry, Head, Successor, keys};
 use wakedisk_store::{Class, Direction, ETag, Environment, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store};
@@ -77,6 +79,8 @@ const MAX_EXAMINED_VERSION_COUNT: u64 = 1 << 20;
 const MAX_CACHED_PARENT_COUNT: u64 = 1024;
 const MAX_CACHED_SUCCESSOR_COUNT: u64 = 32_768;
 const CONCURRENT_DISK_COUNT: usize = 64;
+/// Enough for one disk to use the whole rate at the store's usual latency.
+const CONCURRENT_DELETE_COUNT: usize = 8;
 /// An awake disk observes its timers once in each pass interval, or this much later during a compaction.
 const MAX_OBSERVATION_DELAY: Duration = Duration::from_secs(3600);
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
@@ -99,6 +103,9 @@ struct DiskOutcome {
     /// The disk that already owned this one's packs: its last successor, or the destination of its undelete.
     owner: Option<DiskKey>,
     has_transferred: bool,
+    has_released_successor: bool,
+    /// The purge of this disk has left work on another one. See [`RateLimiter::add_read_credit`].
+    is_follow_up_credited: bool,
     has_unpublished_uploads: bool,
     is_maintenance_due: bool,
     maintenance_entry: Option<GcEntry>,
@@ -154,6 +161,10 @@ pub(crate) struct GcState {
     /// Bounds the memory of all jobs.
     examinations: Semaphore,
     examination_locks: ExaminationLocks,
+    /// Set once [`GcContext::wait_for_id_scan`] has succeeded.
+    id_scan: OnceCell<()>,
+    /// Those for `GcContext::is_followed_owner`, which serve no other examination.
+    owner_locks: ExaminationLocks,
     /// The sleeping disks whose merges and compactions are running.
     maintained_keys: Mutex<BTreeSet<Option<DiskKey>>>,
     /// The garbage of awake disks, which is deleted in shared requests.
@@ -179,6 +190,8 @@ impl GcState {
             last_successors: create_bounded_map(MAX_CACHED_SUCCESSOR_COUNT),
             examinations: Semaphore::new(CONCURRENT_DISK_COUNT),
             examination_locks: ExaminationLocks::default(),
+            id_scan: OnceCell::new(),
+            owner_locks: ExaminationLocks::default(),
             maintained_keys: Mutex::default(),
             pending_deletions: Mutex::default(),
             pending_notice: PendingNotice::default(),
@@ -271,6 +284,9 @@ struct GcContext<'a> {
     is_maintenance_deferred: bool,
     /// The examination of another disk has led to this one, and no late upload.
     is_affected_disk: bool,
+    /// The disk has only inherited packs. If it is a tombstone, its own entry transfers them: a job that did so would chase
+    /// the end of a fast chain without ever deleting anything.
+    is_followed_owner: bool,
     /// The boot time before the first request on which its swaps rely.
     start_time: Duration,
     /// Receives the figures besides the host's totals.
@@ -290,6 +306,7 @@ impl<'a> GcContext<'a> {
             scope: Scope::Entry,
             is_maintenance_deferred: false,
             is_affected_disk: false,
+            is_followed_owner: false,
             start_time,
             report: None,
             job: None,
@@ -323,12 +340,19 @@ impl<'a> GcContext<'a> {
         self.update_reports(|report| report.add_error(format!("disk {}: {error}", key.name)));
     }
 
-    /// Charges reads, which the store limits apart from writes, or deletions, which `Deleter` paces.
+    /// Charges reads, which the store limits apart from writes.
     async fn charge_operations(self, count: usize) {
         self.job.inspect(|job| _ = job.operation_count.fetch_add(count, Relaxed));
         if self.is_rate_limited {
-            self.collector.state.limiter.take_tokens(self.priority, count).await;
+            let limiter = &self.collector.state.limiter;
+            limiter.take_tokens(self.priority, limiter.take_read_credit(count)).await;
         }
+    }
+
+    /// Like [`Self::charge_operations`], for deletions, which `Deleter` paces too.
+    async fn charge_deletions(self, count: usize) {
+        self.job.inspect(|job| _ = job.operation_count.fetch_add(count, Relaxed));
+        self.collector.state.limiter.take_tokens(self.priority, count).await;
     }
 
     /// Like [`Self::charge_operations`], for work that sends PUTs.
@@ -340,7 +364,7 @@ impl<'a> GcContext<'a> {
         } else {
             1
         };
-        self.charge_operations(count * multiplier).await;
+        self.charge_deletions(count * multiplier).await;
     }
 
     /// Returns whether the listings of the pins and the pages of snapshots of `head` can be omitted. The audit finds the
@@ -393,21 +417,25 @@ impl<'a> GcContext<'a> {
         objects: &[(String, u64)],
         preconditions: &[Precondition],
     ) -> Result<(), DeleteError> {
-        let delete_batch = async |batch: &[(String, u64)]| {
+        // A disk waits for the rate with one batch at a time, so the disks with a backlog take turns.
+        let charge_batch = move |batch: Vec<(String, u64)>| async move {
+            self.charge_deletions(if self.is_dry_run { 0 } else { batch.len() }).await;
+            Ok(batch)
+        };
+        let delete_batch = move |batch: Vec<(String, u64)>| async move {
             if !self.is_dry_run {
-                self.charge_operations(batch.len()).await;
                 let keys: Vec<String> = batch.iter().map(|(key, _)| key.clone()).collect();
                 let group = KeyGroup { keys: &keys, preconditions };
                 self.collector.deleter.try_delete_keys(self.get_requester(), self.priority, group).await?;
             }
-            self.report_deletions(batch);
-            Ok::<_, DeleteError>(())
+            self.report_deletions(&batch);
+            Ok(())
         };
-        // Eight batches are enough for one disk to use the whole rate at the store's usual latency.
-        let batch_size = self.collector.state.limiter.get_batch_size();
-        for batches in objects.chunks(batch_size * 8) {
-            futures::future::try_join_all(batches.chunks(batch_size).map(delete_batch)).await?;
-        }
-        Ok(())
+        let batches = objects.chunks(self.collector.state.limiter.get_batch_size()).map(<[_]>::to_vec);
+        stream::iter(batches)
+            .then(charge_batch)
+            .boxed()
+            .try_for_each_concurrent(CONCURRENT_DELETE_COUNT, delete_batch)
+            .await
     }
 }

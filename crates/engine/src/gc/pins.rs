@@ -6,6 +6,7 @@ use futures::future::{OptionFuture, try_join_all};
 use wakedisk_format::{DiskId, DiskState, Head, Pin, PinId, Snapshot, SnapshotId, Successor};
 use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
+use super::references::collect_snapshot_ids;
 use super::{GcContext, Scope};
 use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead};
 use crate::error::{EngineError, Result};
@@ -37,7 +38,7 @@ impl<'a> GcContext<'a> {
     /// before the pins are listed, so the confirmation of a later pin sees the mark or the new manifest.
     pub(super) async fn find_released_snapshots(self, head: &Head) -> Result<BTreeMap<SnapshotId, Release>> {
         let mut releases = get_pending_releases(&head.snapshots);
-        let pinned_ids = self.find_pinned_snapshots(head.id, Some(&releases.keys().copied().collect())).await?;
+        let pinned_ids = self.find_pinned_snapshots(head, Some(&releases.keys().copied().collect())).await?;
         releases.retain(|id, _| !pinned_ids.contains(id));
         Ok(releases)
     }
@@ -45,14 +46,16 @@ impl<'a> GcContext<'a> {
     /// Returns the snapshots that may have a needed pin, of `ids` or else of all.
     pub(super) async fn find_pinned_snapshots(
         self,
-        disk_id: DiskId,
+        head: &Head,
         ids: Option<&BTreeSet<SnapshotId>>,
     ) -> Result<BTreeSet<SnapshotId>> {
         if ids.is_some_and(BTreeSet::is_empty) {
             return Ok(BTreeSet::new());
         }
-        let mut pinned_ids = self.get_pin_store().list_pinned_snapshots(disk_id).await?;
-        self.charge_operations(3 + pinned_ids.len()).await;
+        let (disk_id, known_ids) = (head.id, collect_snapshot_ids(head));
+        let mut pinned_ids = self.get_pin_store().list_pinned_snapshots(disk_id, &known_ids).await?;
+        let page_count = 1 + pinned_ids.len() / MAX_KEYS_PER_REQUEST;
+        self.charge_operations(5 * page_count + pinned_ids.difference(&known_ids).count()).await;
         pinned_ids.retain(|id| ids.is_none_or(|ids| ids.contains(id)));
         let check_snapshot = |id: SnapshotId| async move {
             let pins = self.find_needed_pins(PinCursor::from_snapshot(disk_id, id), 1).await?;
@@ -136,6 +139,9 @@ impl<'a> GcContext<'a> {
             let page;
             (page, next_cursor) = self.list_pins(cursor, MAX_KEYS_PER_REQUEST).await?;
             pins.extend(page);
+        }
+        if !pins.is_empty() {
+            self.check_final_tombstone(&stored.key, head).await?;
         }
         pins.extend(head.get_parent_pin());
         self.delete_pins(&pins, &[stored.to_precondition()]).await

@@ -10,7 +10,7 @@ use super::GcContext;
 use crate::bucket::{HeadStore, StoredHead, check_later_packs};
 use crate::error::{EngineError, Result};
 
-fn collect_snapshot_ids(head: &Head) -> BTreeSet<SnapshotId> {
+pub(super) fn collect_snapshot_ids(head: &Head) -> BTreeSet<SnapshotId> {
     head.snapshots.iter().map(|snapshot| snapshot.id).collect()
 }
 
@@ -26,24 +26,37 @@ impl GcContext<'_> {
     ) -> Result<()> {
         let packs: Vec<PackId> = garbage.iter().filter_map(|(key, _)| keys::parse_pack_key(key)).collect();
         check_later_packs(key, head, packs.iter().copied())?;
-        let own_id = (!garbage.is_empty()).then_some(head.id);
-        for disk_id in &BTreeSet::from_iter(packs.iter().map(|pack| pack.disk_id).chain(own_id)) - checked_ids {
+        if garbage.is_empty() {
+            return Ok(());
+        }
+        self.wait_for_id_scan().await?;
+        self.check_final_tombstone(key, head).await?;
+        for disk_id in &BTreeSet::from_iter(packs.iter().map(|pack| pack.disk_id).chain([head.id])) - checked_ids {
             if disk_id != head.id {
                 self.charge_operations(1).await;
                 let references =
                     self.collector.heads.list_references(self.get_requester(), disk_id, &BTreeSet::new()).await;
                 self.find_only_owner(disk_id, references.head_keys).await?;
-            } else if !self.check_references(key, head).await? {
-                return Err(EngineError::Conflict(format!("the objects of disk {} belong to another head", key.name)));
+            } else {
+                self.require_ownership(key, head).await?;
             }
             checked_ids.insert(disk_id);
         }
         Ok(())
     }
 
+    /// Like [`Self::check_references`], but fails instead of returning false.
+    pub(super) async fn require_ownership(self, key: &DiskKey, head: &Head) -> Result<()> {
+        match self.check_references(key, head).await? {
+            true => Ok(()),
+            false => Err(EngineError::Conflict(format!("the objects of disk {} belong to another head", key.name))),
+        }
+    }
+
     /// Fails if another head or an unknown fork may need objects of the disk `head`. Returns false if `head` needs none
     /// itself, and another head owns them.
     pub(super) async fn check_references(self, key: &DiskKey, head: &Head) -> Result<bool> {
+        self.wait_for_id_scan().await?;
         self.charge_operations(1).await;
         let snapshot_ids = collect_snapshot_ids(head);
         let mut references = self.collector.heads.list_references(self.get_requester(), head.id, &snapshot_ids).await;
@@ -75,6 +88,12 @@ impl GcContext<'_> {
             Err(EngineError::Damaged(_)) => Ok(true),
             result => result.map(|is_owner| !is_owner),
         }
+    }
+
+    /// Rule `FinalizeAfterLastSuccessor`: returns whether no disk needs the tombstones whose last successor is `owner`.
+    pub(super) async fn is_chain_finished(self, owner: &StoredHead) -> Result<bool> {
+        // A successor has been live, whatever a restored version says.
+        Ok(!owner.head.was_never_live && !self.needs_ancestors(owner).await?)
     }
 
     async fn find_only_owner(self, disk_id: DiskId, head_keys: BTreeSet<DiskKey>) -> Result<Option<DiskKey>> {
@@ -117,10 +136,15 @@ impl GcContext<'_> {
 
     /// Returns whether `head` is a tombstone of which `fork` needs nothing.
     async fn has_released_fork(self, head: &Head, fork: &StoredHead) -> Result<bool> {
-        if head.state != DiskState::Deleted || head.was_never_live || self.has_ancestors(head).await? {
+        if head.state != DiskState::Deleted || head.was_never_live {
             return Ok(false);
         }
         let Some(owner) = self.find_owner(fork).await? else { return Ok(false) };
+        if self.is_chain_finished(&owner).await? {
+            return Ok(true);
+        } else if self.has_ancestors(head).await? {
+            return Ok(false);
+        }
         Ok(self.find_referenced_pack(owner, head.id).await?.is_none())
     }
 

@@ -20,6 +20,8 @@ const MAX_ROUND_COUNT: usize = 8;
 /// A disk whose head changes during so many collections in a row is left to a later entry.
 const MAX_CONFLICT_COUNT: usize = 4;
 const MAX_RELEASE_ATTEMPT_COUNT: usize = 8;
+/// The ancestors that a tombstone reads after the release of its successor, which has usually emptied them all.
+const MAX_RELEASED_ANCESTOR_COUNT: usize = 24;
 
 impl GcContext<'_> {
     /// Collects the disk at `key`, unless `entry` no longer applies to it.
@@ -141,29 +143,39 @@ impl GcContext<'_> {
             }
             return Ok(false);
         }
+        let had_successor = stored.head.successor.is_some();
+        if !had_successor
+            && !self.is_followed_owner
+            && stored.head.state == DiskState::Deleted
+            && stored.head.is_pin_needed()
+            && !self.release_tombstone_snapshots(stored).await?
+        {
+            return Ok(false);
+        }
         // Rule `SkipTransferredTombstone`.
         if let Some(successor) = stored.head.successor.clone() {
-            let role = self.release_successor(stored, &successor).await?;
-            if role != SuccessorRole::Released {
-                // A transfer does not change the successor's head, and the host that made it may have stopped since.
-                if is_successor_followed || role == SuccessorRole::OwnsPacks {
-                    let owner = self
-                        .follow_successors(stored, role == SuccessorRole::OwnsPacks && !self.is_affected_disk)
-                        .await?;
-                    outcome.owner = owner.filter(|_| is_successor_followed || self.scope == Scope::Scan);
+            outcome.has_transferred |= !had_successor;
+            outcome.is_follow_up_credited |= !had_successor;
+            if self.is_dry_run && !had_successor {
+                return Ok(false);
+            }
+            match self.release_successor(stored, &successor).await? {
+                SuccessorRole::Finished => {}
+                SuccessorRole::Released => outcome.affected_disks.push(successor.key),
+                role => {
+                    // A transfer does not change the successor's head, and the host that made it may have stopped since.
+                    let may_have_late_packs =
+                        role == SuccessorRole::OwnsPacks && had_successor && !self.is_affected_disk;
+                    let is_followed = !had_successor || is_successor_followed && !self.is_affected_disk;
+                    if is_followed || may_have_late_packs {
+                        let owner = self.follow_successors(stored, may_have_late_packs).await?;
+                        outcome.owner = owner.filter(|_| is_followed || self.scope == Scope::Scan);
+                    }
+                    outcome.is_settled = true;
+                    return self.delete_garbage_pages(stored, &mut BTreeSet::new()).await.map(|()| false);
                 }
-                outcome.is_settled = true;
-                return self.delete_garbage_pages(stored, &mut BTreeSet::new()).await.map(|()| false);
             }
-            outcome.affected_disks.push(successor.key);
-        } else if stored.head.state == DiskState::Deleted && stored.head.is_pin_needed() {
-            if !self.release_tombstone_snapshots(stored).await? {
-                return Ok(false);
-            } else if let Some(successor) = &stored.head.successor {
-                outcome.has_transferred = true;
-                outcome.affected_disks.extend([successor.key.clone(), stored.key.clone()]);
-                return Ok(false);
-            }
+            outcome.has_released_successor = true;
         }
         *stored = self.load_all_snapshots(stored.clone()).await?;
         let Some(expiry) = self.find_due_expiry(&stored.head).await else { return Ok(true) };
@@ -279,7 +291,8 @@ impl GcContext<'_> {
         self.delete_garbage_pages(stored, checked_ids).await?;
         let head = &stored.head;
         // A damaged ancestor does not keep the disk's own garbage stored.
-        let inherited = self.find_inherited_disks(head).await;
+        let max_count = if outcome.has_released_successor { MAX_RELEASED_ANCESTOR_COUNT } else { usize::MAX };
+        let inherited = self.find_nearest_inherited_disks(head, max_count).await;
         let mut roots = Roots::new(head, inherited.as_deref().unwrap_or_default());
         roots.ancestor_preconditions = self.create_preconditions(inherited.as_deref().unwrap_or_default());
         let disk_ids = roots.disk_ids.clone();
@@ -302,10 +315,19 @@ impl GcContext<'_> {
             self.collector.state.pending_notice.add_ancestors(head, &garbage);
         }
         let mut inherited = inherited?;
-        let is_emptied =
-            |ancestor: &&StoredHead| has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id);
-        outcome.affected_disks.extend(inherited.iter().filter(is_emptied).map(|ancestor| ancestor.key.clone()));
-        self.write_shortcuts(&mut inherited, &inventory).await?;
+        if head.is_pin_needed() {
+            self.write_shortcuts(&mut inherited, &inventory).await?;
+            let is_emptied = |ancestor: &&StoredHead| {
+                has_packs(&listed, ancestor.head.id) && !has_packs(&inventory, ancestor.head.id)
+            };
+            let unskipped = inherited.first().into_iter().chain(inherited.last());
+            outcome.affected_disks.extend(unskipped.filter(is_emptied).map(|ancestor| ancestor.key.clone()));
+            outcome.affected_disks.extend(self.find_releasable_ancestor(&inherited, &inventory).await?);
+        } else {
+            // Its pin may keep the data of another disk, which must not wait for the release of each tombstone in between.
+            let oldest = inherited.last().filter(|_| !outcome.has_released_successor || listed.len() > inventory.len());
+            outcome.affected_disks.extend(oldest.map(|oldest| oldest.key.clone()));
+        }
         Ok((roots, inventory))
     }
 

@@ -60,7 +60,7 @@ impl GcContext<'_> {
             .filter(|snapshot| !snapshot.is_awaiting_release() && !pinned_ids.contains(&snapshot.id));
         let prefixes: BTreeMap<_, _> =
             snapshots.filter_map(|snapshot| Some((snapshot.id, find_prefix(snapshot)?))).collect();
-        pinned_ids.extend(self.find_pinned_snapshots(head.id, Some(&prefixes.keys().copied().collect())).await?);
+        pinned_ids.extend(self.find_pinned_snapshots(head, Some(&prefixes.keys().copied().collect())).await?);
         Ok(prefixes.into_iter().filter(|(id, _)| !pinned_ids.contains(id)).map(|(_, prefix)| prefix).collect())
     }
 

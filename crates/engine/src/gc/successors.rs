@@ -14,15 +14,15 @@ impl GcContext<'_> {
     pub(super) async fn find_owner(self, stored: &StoredHead) -> Result<Option<StoredHead>> {
         let (collector, cache) = (self.collector, &self.collector.state.last_successors);
         let (mut owner, mut visited_ids, mut read_at) = (stored.clone(), Vec::new(), self.start_time);
-        while let Some(successor) = owner.head.successor {
-            // Only a restore of the bucket shortens a chain.
-            let cached = cache.lock().get(&owner.head.id).cloned();
+        while let Some(successor) = owner.head.get_farthest_successor().cloned() {
+            // Only a restore of the bucket shortens a chain. A shortcut moves along with it, unlike the cache.
+            let cached = cache.lock().get(&owner.head.id).cloned().filter(|_| owner.head.shortcut_successor.is_none());
             let successor = match cached.filter(|(time, _)| collector.logs.is_continuous_since(*time)) {
                 Some((time, successor)) => {
                     read_at = read_at.min(time);
                     successor
                 }
-                None => owner.head.shortcut_successor.unwrap_or(successor),
+                None => successor,
             };
             visited_ids.push(owner.head.id);
             self.charge_operations(1).await;

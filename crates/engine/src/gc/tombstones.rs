@@ -13,8 +13,10 @@ use crate::protocol;
 /// What a tombstone still needs its successor for.
 #[derive(PartialEq, Eq)]
 pub(super) enum SuccessorRole {
-    /// The tombstone no longer has one.
+    /// The tombstone no longer has one, and that successor may need no pin either.
     Released,
+    /// The tombstone no longer has one, because no descendant needs anything.
+    Finished,
     OwnsPacks,
     /// The tombstone has no packs, but its ancestors may.
     OwnsAncestors,
@@ -22,14 +24,17 @@ pub(super) enum SuccessorRole {
 
 impl GcContext<'_> {
     /// Transfers the packs of the tombstone `stored` to the owner of its only pin, or else drops its snapshots that have
-    /// no pin. This reads only the pages that remain needed. Returns false if another swap preempted it.
+    /// no pin. Only the pages that remain needed must be intact. Returns false if another swap preempted it.
     pub(super) async fn release_tombstone_snapshots(self, stored: &mut StoredHead) -> Result<bool> {
         let (disk_id, mut head) = (stored.head.id, stored.head.clone());
         match self.find_needed_pins(PinCursor::from_disk(disk_id), 2).await?.as_slice() {
             [] => protocol::head::retain_pinned_snapshots(&mut head, &BTreeSet::new()),
             [NeededPin { successor: Some(successor) }] => protocol::head::transfer_packs(&mut head, successor.clone()),
             _ => {
-                let pinned_ids = self.find_pinned_snapshots(disk_id, None).await?;
+                if let Ok(loaded) = self.load_all_snapshots(stored.clone()).await {
+                    *stored = loaded;
+                }
+                let pinned_ids = self.find_pinned_snapshots(&stored.head, None).await?;
                 *stored = self
                     .load_snapshots(stored.clone(), &SnapshotQuery::new(&Vec::from_iter(pinned_ids.clone()), None))
                     .await?;
@@ -50,9 +55,11 @@ impl GcContext<'_> {
         successor: &Successor,
     ) -> Result<SuccessorRole> {
         let mut head = stored.head.clone();
-        if self.may_need_pin(successor).await?
-            || !self.find_needed_pins(PinCursor::from_disk(head.id), 1).await?.is_empty()
-        {
+        let is_other_fork =
+            |pin: &NeededPin| pin.successor.as_ref().is_none_or(|fork| fork.disk_id != successor.disk_id);
+        let is_finished = !self.may_need_pin(stored, successor).await?
+            && !self.find_needed_pins(PinCursor::from_disk(head.id), 2).await?.iter().any(is_other_fork);
+        if !is_finished {
             self.charge_operations(3).await;
             if has_confirmed_packs(&self.collector.store, self.get_requester(), head.id).await? {
                 return Ok(SuccessorRole::OwnsPacks);
@@ -67,15 +74,22 @@ impl GcContext<'_> {
             }
         }
         protocol::head::release_successor(&mut head);
-        Ok(if self.swap_head(stored, head).await? { SuccessorRole::Released } else { SuccessorRole::OwnsAncestors })
+        Ok(match self.swap_head(stored, head).await? {
+            true if is_finished => SuccessorRole::Finished,
+            true => SuccessorRole::Released,
+            false => SuccessorRole::OwnsAncestors,
+        })
     }
 
-    /// Returns false only if the head of `successor` shows that its pin was released, and is not lost.
-    async fn may_need_pin(self, successor: &Successor) -> Result<bool> {
+    /// Returns false only if the last successor of `stored` shows that it needs no pin, and no head that leads there is lost.
+    async fn may_need_pin(self, stored: &StoredHead, successor: &Successor) -> Result<bool> {
         self.charge_operations(1).await;
         Ok(match self.collector.heads.resolve_disk(self.get_requester(), &successor.key, successor.disk_id).await? {
-            // A successor has been live, whatever a restored version says.
-            ResolvedDisk::Found(stored) => stored.head.was_never_live || self.needs_ancestors(&stored).await?,
+            ResolvedDisk::Found(next) if next.head.successor.is_none() => !self.is_chain_finished(&next).await?,
+            ResolvedDisk::Found(_) => match self.find_owner(stored).await? {
+                Some(owner) => !self.is_chain_finished(&owner).await?,
+                None => true,
+            },
             ResolvedDisk::Lost(_) => true,
             // `fsck --release-pin` has given it up.
             ResolvedDisk::Replaced => false,
@@ -91,7 +105,7 @@ impl GcContext<'_> {
         if self.is_dry_run {
             return Ok(());
         }
-        self.charge_operations(2).await;
+        self.charge_deletions(2).await;
         let result = self.collector.index.remove_entries(self.get_requester(), stored, tenant, is_retired).await;
         result.map_err(DeleteError::into_engine_error)
     }
@@ -114,6 +128,7 @@ impl GcContext<'_> {
             // The final tombstone does not name its parent.
             self.store_intent(&parent.key).await;
             outcome.affected_disks.push(parent.key.clone());
+            outcome.is_follow_up_credited = !outcome.has_released_successor;
         }
         if !head.is_final_tombstone() {
             self.swap_head(&mut stored, Head::new_final_tombstone(head.id)).await?;
@@ -124,17 +139,18 @@ impl GcContext<'_> {
     /// Returns whether the deletion of the pins of `head` may have left work on `parent`. That precedes this read,
     /// so whoever marks the snapshot later finds no pin.
     async fn is_parent_affected(self, head: &Head, parent: &Parent) -> bool {
-        if !self.is_without_snapshots(head) {
-            return true;
-        }
         self.charge_operations(1).await;
         let (heads, requester) = (&self.collector.heads, self.get_requester());
+        let is_without_snapshots = self.is_without_snapshots(head);
         let read_parent = async {
             let stored = heads.resolve_disk(requester, &parent.key, parent.disk_id).await.ok()?.into_head()?;
             heads.load_snapshot_by_id(requester, stored, parent.snapshot_id).await.ok()
         };
         let Some(StoredHead { head, .. }) = read_parent.await else { return true };
-        if head.state != DiskState::Live
+        if head.is_final_tombstone() {
+            return false;
+        } else if !is_without_snapshots
+            || head.state != DiskState::Live
             || head.find_snapshot(parent.snapshot_id).is_none_or(Snapshot::is_awaiting_release)
         {
             return true;

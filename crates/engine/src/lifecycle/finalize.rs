@@ -13,7 +13,7 @@ use wakedisk_format::{DiskKey, DiskState, Features, GcEntry, Head, LogDescriptor
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
-use crate::bucket::{AuditedKey, FormatStage, KeyRange, PinStore, StoredHead, scan_pages};
+use crate::bucket::{AuditedKey, FormatStage, IdScan, KeyRange, PinStore, StoredHead, scan_pages};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::find_interrupted_attachment;
 use crate::util::reread::read_until_confirmed;
@@ -62,6 +62,9 @@ impl<'a> Finalizer<'a> {
         }
         self.begin_stage(FormatStage::FinalizingFormat6, Features::WRITES_FORMAT_6).await?;
         self.check_hosts().await?;
+        // Each later undelete writes its references.
+        let (heads, index) = (&self.manager.heads, &self.manager.index);
+        IdScan { heads, index, are_heads_listed: true }.mark_duplicates(true).await?;
         gate.advance_stage(FormatStage::Format6).await
     }
 

@@ -121,8 +121,11 @@ impl DiskManager {
         let requester = Requester { class: Class::Prefetch, owner: stored.head.id.into() };
         let (head, pins) = (&stored.head, self.get_pin_store());
         let attribution = Attribution { heads: &self.heads, pins, requester };
-        let ((owned_ids, ancestor_ids), pinned_ids) =
-            futures::try_join!(attribution.list_attributed_disks(head), pins.list_pinned_snapshots(head.id))?;
+        let snapshot_ids = head.snapshots.iter().map(|snapshot| snapshot.id).collect();
+        let ((owned_ids, ancestor_ids), pinned_ids) = futures::try_join!(
+            attribution.list_attributed_disks(head),
+            pins.list_pinned_snapshots(head.id, &snapshot_ids)
+        )?;
         let (inventory, ancestor_inventory) =
             futures::join!(self.packs.list_packs(requester, owned_ids), self.packs.list_packs(requester, ancestor_ids));
         let purged_ancestor_bytes = ancestor_inventory.values().sum();

@@ -409,7 +409,8 @@ pub(crate) fn delete_disk(head: &mut Head) {
 pub(crate) fn retain_pinned_snapshots(head: &mut Head, pinned_ids: &BTreeSet<SnapshotId>) {
     assert_eq!(head.state, DiskState::Deleted, "disk {} needs its own snapshots", head.id);
     head.snapshots.retain(|snapshot| pinned_ids.contains(&snapshot.id));
-    head.paged_snapshots = None;
+    // If all pages are loaded, the unchanged ones are not written again.
+    head.paged_snapshots.take_if(|paged| paged.snapshot_count > 0 || head.snapshots.is_empty());
 }
 
 /// Rules `TransferOnlyFromTombstone` and `TransferOnlyToSoleFork`: the caller read the tombstone `head`, and then found

@@ -21,7 +21,7 @@ fn count_packs(cluster: &Cluster, name: &str) -> usize {
     cluster.count_objects(&keys::format_packs_prefix(read_head(cluster, name).id))
 }
 
-async fn fork_current_content(host: &Host, name: &str, parent: &str) {
+pub async fn fork_current_content(host: &Host, name: &str, parent: &str) {
     host.engine.fork_disk(ForkSpecification::new(&parse_name(name), &parse_name(parent), None)).await.unwrap();
 }
 

@@ -149,3 +149,19 @@ async fn keeps_the_referenced_packs_of_an_ancestor_that_a_shortcut_skips() {
     assert!(cluster.count_objects(&format!("packs/{}/", read_head(&cluster, "second").id)) > 0);
     image.assert_equal(&disk).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_chain_whose_last_successor_is_purged_but_has_forks() {
+    let cluster = Cluster::default();
+    let (host, image) = create_fork_chain(&cluster).await;
+    host.create_snapshot("live", "forked").await;
+    for name in ["left", "right"] {
+        host.create_fork(name, "live", "forked").await;
+    }
+    for name in ["base", "second", "third", "live"] {
+        host.delete_disk(name).await;
+        host.collect_garbage().await;
+    }
+    host.collect_garbage().await;
+    cluster.assert_content("left", &image).await;
+}

@@ -111,7 +111,8 @@ impl ForkModel {
     /// deletion is the worst case: a pack that is reachable when a late deletion arrives is also reported here.
     fn delete_garbage(&self, state: &mut State, key: u8, head: Head, pinned_snapshots: u8) -> Option<Collector> {
         if let Some(successor) = head.successor.filter(|_| self.has_rule(Rule::SkipTransferredTombstone)) {
-            if pinned_snapshots == 0 || self.is_empty_ancestor(state, head) {
+            if pinned_snapshots == 0 || self.is_empty_ancestor(state, head) || self.is_chain_finished(state, successor)
+            {
                 state.heads[usize::from(key)].as_mut()?.successor = None;
                 state.delete_pin(successor);
             }
@@ -144,6 +145,16 @@ impl ForkModel {
             && head.successor.is_none()
             && (head.is_tombstone || !self.has_rule(Rule::TransferOnlyFromTombstone))
             && head.snapshots.iter().any(|snapshot| matches!(snapshot, Snapshot::Unmarked(_) | Snapshot::Marked(_)))
+    }
+
+    /// Returns whether the last successor of the disk `successor` needs nothing. No step undoes that, so it is read at once.
+    fn is_chain_finished(&self, state: &State, successor: u8) -> bool {
+        let Some(head) = state.heads.iter().flatten().find(|head| head.disk == successor) else { return false };
+        match head.successor {
+            Some(next) => self.is_chain_finished(state, next),
+            None if self.has_rule(Rule::FinalizeAfterLastSuccessor) => head.is_final_tombstone(),
+            None => head.is_tombstone,
+        }
     }
 
     /// Returns whether the successor of `head` can name no pack of `head` or of its ancestors.

@@ -57,4 +57,6 @@ pub enum Rule {
     FinalizeOnlyWithoutPacks,
     /// A tombstone whose successor is live becomes final only after its parent.
     FinalizeOnlyAfterParent,
+    /// Any other tombstone gives up its successor only once the last successor has no snapshot and is deleted.
+    FinalizeAfterLastSuccessor,
 }

@@ -166,6 +166,13 @@ impl GcQueue {
         }
     }
 
+    /// Like [`Self::request_collection`], but another host examines the disk if this one fails.
+    pub async fn request_stored_collection(&self, key: &DiskKey) {
+        let batch = self.store_intent(GcEntry::from_key(key), false).await;
+        self.request_collection(key, None);
+        self.requests.lock().batches.extend(batch);
+    }
+
     /// Waits until there have been requests for `GcConfig::awake_interval`, and removes them.
     pub async fn wait_for_requests(&self) -> Requests {
         self.request_added.notified().await;

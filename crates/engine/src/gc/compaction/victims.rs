@@ -15,7 +15,7 @@ use crate::packs::inventory::Inventory;
 const TRIGGER_RATIO: f64 = 1.23;
 const TARGET_RATIO: f64 = 1.19;
 /// If more ancestors than this have packs, the smallest are emptied until half as many remain.
-const MAX_ANCESTOR_COUNT: usize = 16;
+pub(in crate::gc) const MAX_ANCESTOR_COUNT: usize = 16;
 /// Bounds the time for which the disk's other compaction waits.
 const MAX_INHERITED_VICTIM_COUNT: usize = 256;
 
@@ -137,7 +137,7 @@ impl GcContext<'_> {
         // With an estimate that is too low, compaction would never end.
         let mut snapshot_page_bytes = roots.snapshots.page_bytes;
         if is_any_in_snapshot(&victims, roots) {
-            *pinned_ids = self.find_pinned_snapshots(head.id, None).await?;
+            *pinned_ids = self.find_pinned_snapshots(head, None).await?;
             immovable = self.load_immovable_packs(head, roots, pinned_ids).await?;
             snapshot_page_bytes = snapshot_page_bytes.max(self.measure_page_bytes(&roots.snapshots).await?);
         }

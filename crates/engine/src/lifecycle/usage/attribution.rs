@@ -39,7 +39,7 @@ impl Attribution<'_> {
 
     /// Also returns the head of the oldest of them.
     async fn list_owned_disks(&self, head: Head) -> Result<(Vec<DiskId>, Head)> {
-        let mut inherited = self.heads.find_inherited_disks(self.requester, &head, None).await?;
+        let mut inherited = self.heads.find_inherited_disks(self.requester, &head, None, usize::MAX).await?;
         let disk_ids = inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect();
         Ok((disk_ids, inherited.pop().map_or(head, |ancestor| ancestor.head)))
     }
@@ -71,7 +71,7 @@ impl Attribution<'_> {
         let mut next = body.get_fork_key().map(|key| Successor { key: key.clone(), disk_id: pin.owner_id });
         while let Some(Successor { key, disk_id }) = next {
             let Some(stored) = self.heads.resolve_disk(self.requester, &key, disk_id).await?.into_head() else { break };
-            next = stored.head.shortcut_successor.or(stored.head.successor);
+            next = stored.head.get_farthest_successor().cloned();
             if next.is_none() {
                 return Ok(Some((disk_id, stored.head.state)));
             }

@@ -12,6 +12,7 @@ use wakedisk_test_support::MemoryStore;
 
 use super::{read_head, remove_object, replace_by_fork};
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
+use crate::rules::script::create_format_5_cluster;
 
 /// The prefixes of the objects that belong to disks.
 const DISK_PREFIXES: [&str; 7] = ["deleted/", "heads/", "live/", "packs/", "pins/", "references/", "snapshots/"];
@@ -243,6 +244,76 @@ async fn head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored
         }
         assert_eq!(run_passes(&cluster).await.errors, [""; 0]);
         cluster.assert_content("disk", &image).await;
+    }
+}
+
+/// Release 0.5.0 writes no references.
+#[tokio::test(start_paused = true)]
+async fn head_that_is_left_over_from_an_old_undelete_deletes_nothing_of_the_restored_disk() {
+    #[derive(Debug, PartialEq)]
+    enum Finalization {
+        Never,
+        BeforeRestore,
+        AfterRestore,
+    }
+    for finalization in [Finalization::Never, Finalization::BeforeRestore, Finalization::AfterRestore] {
+        for is_purged_before_restore in [false, true] {
+            let cluster = create_format_5_cluster();
+            let host = cluster.start_host().await;
+            let image = host.create_filled_disk("disk", 8).await;
+            host.engine.shut_down().await.unwrap();
+            let (copy, host) = (cluster.store.copy(), cluster.start_host().await);
+            let format = copy.get_object(keys::BUCKET_FORMAT_KEY);
+            rename_disk(&host, "disk", "other").await;
+            host.update_disk("other", &image, 0..8).await;
+            if is_purged_before_restore {
+                host.delete_disk("other").await;
+            }
+            host.collect_garbage().await;
+            cluster.store.list_keys("references/").iter().for_each(|key| cluster.store.set_object(key, None));
+            if finalization == Finalization::BeforeRestore {
+                host.engine.finalize_bucket(&Mutex::default()).await.unwrap();
+                copy.set_object(keys::BUCKET_FORMAT_KEY, cluster.store.get_object(keys::BUCKET_FORMAT_KEY));
+                assert_ne!(copy.get_object(keys::BUCKET_FORMAT_KEY), format);
+            }
+            // Its marker of a complete scan is left over too.
+            host.process.crash();
+            restore_objects(&cluster, &copy);
+            if finalization == Finalization::AfterRestore {
+                let host = cluster.start_host().await;
+                sleep_seconds(60).await;
+                host.engine.finalize_bucket(&Mutex::default()).await.unwrap();
+                host.engine.shut_down().await.unwrap();
+            }
+
+            let start_host =
+                |_| cluster.start_configured_host(|config| config.gc.audit_interval = Duration::from_secs(60));
+            let hosts = futures::future::join_all((0..2).map(start_host)).await;
+            hosts[0].run_collection(GcOptions::default()).await;
+            sleep_seconds(600).await;
+            let lost_key = copy.list_keys("packs/").into_iter().find(|key| cluster.store.get_object(key).is_none());
+            assert_eq!(
+                lost_key, None,
+                "finalization={finalization:?} is_purged_before_restore={is_purged_before_restore}"
+            );
+            image.assert_equal(&*hosts[1].wake_disk("disk").await).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_relies_on_the_id_scan_of_a_running_host() {
+    let cluster = create_format_5_cluster();
+    let first_host = cluster.start_collecting_host().await;
+    first_host.create_filled_disk("idle", 1).await;
+    for (name, is_scan_expected) in [("first", true), ("second", false)] {
+        let host = cluster.start_collecting_host().await;
+        host.create_filled_disk(name, 1).await;
+        let requests = host.record_requests();
+        host.delete_disk(name).await;
+        sleep_seconds(10).await;
+        assert_eq!(cluster.count_objects("packs/"), 1);
+        assert_eq!(requests.lock().iter().any(|(_, key)| key.starts_with("heads/idle/")), is_scan_expected);
     }
 }
 
