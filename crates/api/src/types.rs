@@ -389,6 +389,9 @@ pub struct LogServer {
     pub is_member: bool,
     /// Why the host cannot use it.
     pub error: Option<String>,
+    /// Says which of its limits has been too small for the host's load within the last minute.
+    #[serde(default)]
+    pub warning: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

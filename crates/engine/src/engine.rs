@@ -250,8 +250,9 @@ impl Engine {
             packs: packs.clone(),
             prefetcher: prefetcher.clone(),
         });
+        let checkpoint_budget = Arc::new(CheckpointBudget::new(&config));
         let checkpointer_services = Arc::new(CheckpointerServices {
-            budget: CheckpointBudget::new(&config),
+            budget: checkpoint_budget.clone(),
             config: config.clone(),
             environment: environment.clone(),
             supervisor: supervisor.clone(),
@@ -262,6 +263,7 @@ impl Engine {
             recoverer: recoverer.clone(),
         });
         let writeback_services = Arc::new(WritebackServices {
+            budget: checkpoint_budget,
             store: store.clone(),
             config: config.clone(),
             counters: counters.clone(),

@@ -73,6 +73,7 @@ define_counters! {
     fallback_record_count => "log_store_fallback_records", "Records that missed their quorum of log stores, and went to the main bucket";
     spilled_record_count => "log_store_spilled_records", "Records that went to the main bucket because the log stores' budget was spent, or a large one found the link full";
     server_batch_count => "log_server_batches", "Batches sent to log servers, each counted once";
+    server_space_bytes => "log_server_batch_space_bytes", "Space that those take on a log server at most, with padding and indexes";
     server_check_count => "log_server_checks", "Checks of ownership sent to log servers, each counted once";
     server_fallback_record_count => "log_server_fallback_records", "Records that went to the main bucket because fewer than two log servers answered in time";
     server_removed_member_count => "log_server_removed_members", "Lost log servers that were removed from a retired group, which saves its checkpoints";

@@ -152,8 +152,13 @@ impl Daemon {
 
     pub fn get_host(&self) -> Host {
         let error = self.engine.get_store_error().or_else(|| self.exports.get_socket_error());
-        let describe_server =
-            |LogServerInfo { url, zone, is_member, error, .. }| LogServer { url, zone, is_member, error };
+        let describe_server = |LogServerInfo { url, zone, is_member, error, warning, .. }| LogServer {
+            url,
+            zone,
+            is_member,
+            error,
+            warning,
+        };
         Host {
             name: self.name.clone(),
             api_url: self.api_url.clone(),

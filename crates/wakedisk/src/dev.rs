@@ -11,6 +11,9 @@ use wakedisk_host::TerminationSignals;
 use crate::logging::print_message;
 use crate::output::print_text;
 
+/// Holds a few seconds of the flushes of four busy hosts.
+const LOG_SERVER_CAPACITY: u64 = 1 << 30;
+
 #[derive(clap::Args)]
 pub struct DevArgs {
     /// Number of hosts
@@ -25,7 +28,7 @@ pub struct DevArgs {
     /// Commit flushes to this many zonal buckets, 0 or 3. Their --zonal-profile is `zonal` by default
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = wakedisk_dev_cluster::parse_log_store_count)]
     log_stores: usize,
-    /// Start this many log servers in three zones, and commit flushes to them
+    /// Start this many log servers of 1 GiB in three zones, and commit flushes to them
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "log_stores")]
     #[arg(value_parser = wakedisk_dev_cluster::parse_log_server_count)]
     log_servers: usize,
@@ -63,7 +66,11 @@ pub async fn run(args: DevArgs) -> Result<()> {
         first_host_port: args.port,
         host_args: args.host_args,
         log_store_count: args.log_stores,
-        log_servers: LogServerConfig { count: args.log_servers, ..LogServerConfig::default() },
+        log_servers: LogServerConfig {
+            count: args.log_servers,
+            capacity_bytes: LOG_SERVER_CAPACITY,
+            ..LogServerConfig::default()
+        },
         store: if args.dir.is_some() { StoreConfig::OnDisk(args.store) } else { StoreConfig::InMemory(args.store) },
         directory: args.dir,
         has_key_store: true,

@@ -11,11 +11,11 @@ use wakedisk_store::{Direction, Store};
 use super::compression::run_compression;
 use super::{Disk, OpenDisks};
 use crate::config::EngineConfig;
-use crate::log::{Log, OwnLogs, ServerPool};
+use crate::log::{Log, OwnLogs, ServerPool, SpaceLimit};
 use crate::metrics::Counters;
 use crate::pacing::checkpoints::{
-    CheckpointSchedule, choose_checkpoint_interval, choose_overfull_interval, compute_max_log_span, compute_urgency,
-    exceeds_put_share, select_excess_disks,
+    CheckpointBudget, CheckpointSchedule, choose_checkpoint_interval, choose_overfull_interval, compute_max_log_span,
+    compute_min_log_span, compute_urgency, exceeds_put_share, select_excess_disks,
 };
 use crate::pacing::postponement::{Postponement, WriteShortageDetector};
 use crate::util::memory::MemoryBudget;
@@ -53,6 +53,19 @@ pub(crate) struct WritebackServices {
     pub store: Arc<Store>,
     pub logs: Arc<OwnLogs>,
     pub server_pool: Arc<ServerPool>,
+    pub budget: Arc<CheckpointBudget>,
+}
+
+impl WritebackServices {
+    fn list_space_limits(&self, log: &Log) -> Vec<SpaceLimit> {
+        self.server_pool.list_space_limits(&log.list_working_members(), log.get_server_space())
+    }
+
+    /// Returns whether the log has three times its size target, or all the space that its servers have for it.
+    fn is_log_overfull(&self, log: &Log) -> bool {
+        log.get_retained_bytes() > 3 * self.config.log_size_target
+            || self.list_space_limits(log).iter().min().is_some_and(|limit| log.get_server_space() > limit.byte_count)
+    }
 }
 
 pub(crate) async fn run_writeback(services: Arc<WritebackServices>, open_disks: Arc<OpenDisks>) {
@@ -63,6 +76,7 @@ async fn run_uploads(services: &WritebackServices, open_disks: &OpenDisks) {
     let mut pacer = CheckpointPacer {
         record_bytes: RateMeter::new(Duration::from_secs(3), 0),
         block_bytes: RateMeter::new(Duration::from_secs(3), 0),
+        space_bytes: RateMeter::new(Duration::from_secs(3), 0),
         schedule: CheckpointSchedule::default(),
         previous_interval: Duration::ZERO,
         postponement: Postponement::default(),
@@ -99,10 +113,7 @@ fn should_postpone_checkpoints(services: &WritebackServices, log: &Log, is_write
 fn are_checkpoints_urgent(services: &WritebackServices, disks: &[Arc<Disk>]) -> bool {
     services.memory.get_excess_bytes() > 0
         || disks.iter().any(|disk| disk.is_near_memory_limit())
-        || services
-            .logs
-            .get_newest()
-            .is_some_and(|log| log.get_retained_bytes() > 3 * services.server_pool.get_limited_size_target())
+        || services.logs.get_newest().is_some_and(|log| services.is_log_overfull(&log))
 }
 
 /// Returns the count of the checkpoints that began within `MAX_COUNTED_CHECKPOINT_AGE`, and the memory that they hold.
@@ -127,6 +138,7 @@ fn expire_record_windows(services: &WritebackServices, disks: &[Arc<Disk>]) {
 struct CheckpointPacer {
     record_bytes: RateMeter,
     block_bytes: RateMeter,
+    space_bytes: RateMeter,
     schedule: CheckpointSchedule,
     /// That of the previous tick, without `postponement`.
     previous_interval: Duration,
@@ -140,6 +152,20 @@ struct CheckpointLimits {
 }
 
 impl CheckpointPacer {
+    /// Returns the bytes per second at which `log_size_target` would fill as fast as the log's space on its servers does.
+    /// Reports the servers that are too small for `disk_count` disks at that rate.
+    fn measure_server_rate(&mut self, services: &WritebackServices, log: &Log, disk_count: usize) -> f64 {
+        let (config, limits) = (&services.config, services.list_space_limits(log));
+        let space_rate = self.space_bytes.update_rate(services.counters.server_space_bytes.load(Relaxed));
+        let needed_bytes = (space_rate * compute_min_log_span(config, disk_count)).saturating_as();
+        let is_too_small =
+            |limit: &&SpaceLimit| limit.byte_count < needed_bytes && limit.get_size_target() < config.log_size_target;
+        limits.iter().filter(is_too_small).for_each(|limit| services.server_pool.record_shortage(*limit, needed_bytes));
+        let scale_rate =
+            |limit: SpaceLimit| space_rate * config.log_size_target as f64 / limit.get_size_target() as f64;
+        limits.into_iter().min().map_or(0.0, scale_rate)
+    }
+
     /// Returns `None` if the checkpoints of this tick are postponed.
     fn choose_limits(
         &mut self,
@@ -148,14 +174,14 @@ impl CheckpointPacer {
         is_write_limited: bool,
     ) -> Option<CheckpointLimits> {
         let (config, log) = (&services.config, services.logs.get_newest());
-        // The log must fit on its servers, so its bytes count for more if they have less room than its target needs.
-        let size_factor = config.log_size_target as f64 / services.server_pool.get_limited_size_target() as f64;
-        let stored_rate = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed)) * size_factor;
+        let server_rate = log.as_ref().map_or(0.0, |log| self.measure_server_rate(services, log, disk_count));
+        services.budget.set_server_rate(server_rate);
+        let stored_rate = self.record_bytes.update_rate(services.counters.record_bytes.load(Relaxed)).max(server_rate);
         let decompressed_rate = self.block_bytes.update_rate(services.counters.record_block_bytes.load(Relaxed));
         let bytes_per_second = stored_rate.max(decompressed_rate / MAX_COUNTED_COMPRESSION);
         let throttle_factor = services.store.get_throttle_factor(Direction::Write);
         let equal_interval = choose_checkpoint_interval(config, disk_count, bytes_per_second, throttle_factor);
-        if let Some(log) = log.as_ref().filter(|log| log.get_retained_bytes() > 3 * config.log_size_target) {
+        if let Some(log) = log.as_ref().filter(|log| services.is_log_overfull(log)) {
             self.postponement = Postponement::default();
             let max_interval = choose_overfull_interval(config, disk_count, throttle_factor)
                 .max(if log.is_link_full() { FULL_LINK_INTERVAL } else { Duration::ZERO });

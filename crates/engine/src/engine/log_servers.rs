@@ -55,7 +55,7 @@ pub(super) async fn start_server_pool(
         tracing::warn!(
             log_size_target,
             limited_target,
-            "a log server's --max-log-size is under four times --log-size-target, so this host takes more checkpoints"
+            "a log server's --max-log-size has no room for three times --log-size-target, so this host takes more checkpoints"
         );
     }
     Ok(pool)

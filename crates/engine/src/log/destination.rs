@@ -49,6 +49,11 @@ pub(super) trait FastTier: LogDestination {
     /// Stops taking records permanently. Heartbeats drop its groups once checkpoints cover them.
     fn close(&self);
 
+    /// Returns the space of the batches that the log needs on its servers.
+    fn get_server_space(&self) -> u64 {
+        0
+    }
+
     /// Returns the ends that a commit in the main bucket witnesses.
     fn list_group_ends(&self) -> Vec<GroupEnds> {
         Vec::new()

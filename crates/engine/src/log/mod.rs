@@ -36,7 +36,7 @@ use self::ownership::Ownership;
 use self::queue::{Destination, LogQueue, Route};
 pub use self::servers::LogServerInfo;
 use self::servers::ServerLog;
-pub(crate) use self::servers::ServerPool;
+pub(crate) use self::servers::{ServerPool, SpaceLimit};
 pub(crate) use self::truncation::LogCleaner;
 use self::zonal::state::ZonalLog;
 use crate::bucket::{DescriptorStore, FormatGate, LogStore, SlotStore, StoredDescriptor};
@@ -178,6 +178,10 @@ impl Log {
 
     pub fn get_retained_bytes(&self) -> u64 {
         self.queue.lock().get_retained_bytes()
+    }
+
+    pub fn get_server_space(&self) -> u64 {
+        self.fast_tier.as_ref().map_or(0, |tier| tier.get_server_space())
     }
 
     pub fn has_uncheckpointed_records(&self) -> bool {

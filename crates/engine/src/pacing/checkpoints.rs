@@ -50,6 +50,8 @@ fn get_max_interval(config: &EngineConfig, seconds_to_fill: f64, release_delay: 
 pub(crate) struct CheckpointBudget {
     tokens: Mutex<TokenBucket>,
     record_bytes: Mutex<RateMeter>,
+    /// The bytes per second at which `log_size_target` would fill as fast as the log's space on its servers does.
+    server_rate: Mutex<f64>,
 }
 
 impl CheckpointBudget {
@@ -58,13 +60,19 @@ impl CheckpointBudget {
         Self {
             tokens: Mutex::new(TokenBucket::new(rate, rate.max(PUTS_WITH_HEAD))),
             record_bytes: Mutex::new(RateMeter::new(MIN_CHECKPOINT_INTERVAL, 0)),
+            server_rate: Mutex::default(),
         }
+    }
+
+    pub fn set_server_rate(&self, bytes_per_second: f64) {
+        *self.server_rate.lock() = bytes_per_second;
     }
 
     /// Returns whether the log has room for the records that arrive while an interim checkpoint waits to be published.
     /// `record_bytes` counts all records of the host.
     pub fn has_room_for_interim(&self, config: &EngineConfig, record_bytes: &AtomicU64) -> bool {
-        let bytes_per_second = self.record_bytes.lock().update_rate(record_bytes.load(Relaxed));
+        let bytes_per_second =
+            self.record_bytes.lock().update_rate(record_bytes.load(Relaxed)).max(*self.server_rate.lock());
         let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
         get_max_interval(config, seconds_to_fill, INTERIM_RELEASE_DELAY) >= seconds_to_fill * MAX_LOG_FACTOR
     }
@@ -116,6 +124,12 @@ pub(crate) fn compute_max_log_span(config: &EngineConfig, bytes_per_second: f64)
     let seconds_to_fill = get_seconds_to_fill(config, bytes_per_second);
     let max_interval = get_max_interval(config, seconds_to_fill, INTERIM_RELEASE_DELAY);
     Duration::saturating_from_secs_f64(max_interval.min(seconds_to_fill * MAX_LOG_FACTOR))
+}
+
+/// Returns the seconds of records that a log must have room for, if `disk_count` disks keep to their share of PUTs.
+pub(crate) fn compute_min_log_span(config: &EngineConfig, disk_count: usize) -> f64 {
+    let interval = (disk_count as f64 / get_put_rate(config, 1.0)).max(MIN_CHECKPOINT_INTERVAL.as_secs_f64());
+    interval + HEAD_RELEASE_DELAY * config.heartbeat_interval.as_secs_f64()
 }
 
 /// Returns whether a checkpoint of each of `disk_count` disks in every `interval` takes more than their share of PUTs.

@@ -165,6 +165,54 @@ async fn log_stays_within_the_limit_of_its_servers() {
     assert_eq!(host.get_metric("log_server_fallback_records"), 0.0);
 }
 
+/// Flushes one block that compresses to a few bytes, every 10 ms for a minute.
+async fn run_tiny_flushes(host: &Host, name: &str) {
+    let disk = host.create_awake_disk(name).await;
+    for index in 0..6000_u32 {
+        disk.write(0, index.to_be_bytes().repeat(1024).into()).await.unwrap();
+        disk.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn count_server_failures(host: &Host) -> f64 {
+    host.get_metric("log_server_failures") + host.get_metric("log_server_fallback_records")
+}
+
+#[tokio::test(start_paused = true)]
+async fn padding_of_small_flushes_stays_within_the_limit_of_the_servers() {
+    let options = LogServerOptions { max_log_bytes: 4 << 20, ..LogServerOptions::default() };
+    let (_cluster, host) = start_host_with_servers(options, |_| {}).await;
+    run_tiny_flushes(&host, "disk").await;
+    assert_eq!(count_server_failures(&host), 0.0);
+    assert!(host.engine.list_log_servers().iter().all(|server| server.warning.is_none()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_busy_hosts_share_the_capacity_of_their_servers() {
+    let options = LogServerOptions { capacity_bytes: 16 << 20, max_log_bytes: 16 << 20, ..LogServerOptions::default() };
+    let (cluster, host) = start_host_with_servers(options, |_| {}).await;
+    let (urls, mut hosts) = (cluster.log_servers.as_ref().unwrap().list_urls(), vec![host]);
+    for _ in 0..3 {
+        hosts.push(cluster.start_configured_host(|config| config.log_servers.clone_from(&urls)).await);
+    }
+    futures::future::join_all(hosts.iter().zip(["a", "b", "c", "d"]).map(|(host, name)| run_tiny_flushes(host, name)))
+        .await;
+    assert_eq!(Vec::from_iter(hosts.iter().map(count_server_failures)), [0.0; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_servers_that_are_too_small_for_the_load() {
+    let options = LogServerOptions { max_log_bytes: 1 << 20, ..LogServerOptions::default() };
+    let (_cluster, host) = start_host_with_servers(options, |_| {}).await;
+    let list_warnings =
+        || Vec::from_iter(host.engine.list_log_servers().into_iter().filter_map(|server| server.warning));
+    run_tiny_flushes(&host, "disk").await;
+    assert!(list_warnings().len() == 3 && list_warnings()[0].contains("--max-log-size"), "{:?}", list_warnings());
+    sleep_seconds(90).await;
+    assert_eq!(list_warnings(), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn caches_the_frames_of_a_background_checkpoint_as_they_are_stored() {
     let cluster = Cluster::with_cache(64 << 20);

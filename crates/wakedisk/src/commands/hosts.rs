@@ -51,7 +51,10 @@ fn format_log_servers(hosts: &[Host]) -> Option<String> {
         let member_count = views.iter().filter(|(_, server)| server.is_member).count();
         let errors = Vec::from_iter(views.iter().filter_map(|(name, server)| Some((name, server.error.as_ref()?))));
         let state = match errors[..] {
-            [] => "healthy".to_owned(),
+            [] => match views.iter().find_map(|(name, server)| Some((name, server.warning.as_ref()?))) {
+                Some((name, warning)) => format!("healthy, but too small for {name}: {warning}"),
+                None => "healthy".to_owned(),
+            },
             [(name, error)] => format!("unusable for {name}: {error}"),
             [(name, error), ..] => format!("unusable for {} hosts, such as {name}: {error}", errors.len()),
         };

@@ -104,7 +104,7 @@ pub(crate) struct CheckpointerServices {
     pub environment: Arc<dyn Environment>,
     pub supervisor: Arc<Supervisor>,
     pub counters: Arc<Counters>,
-    pub budget: CheckpointBudget,
+    pub budget: Arc<CheckpointBudget>,
     pub heads: Arc<HeadStore>,
     pub packs: Arc<PackStore>,
     pub logs: Arc<OwnLogs>,

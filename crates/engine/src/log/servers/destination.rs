@@ -62,6 +62,10 @@ impl FastTier for ServerLog {
         self.state.lock().get_retirement_time(|member| self.is_server_lost(member))
     }
 
+    fn get_server_space(&self) -> u64 {
+        self.state.lock().get_space()
+    }
+
     fn close(&self) {
         self.state.lock().close();
     }

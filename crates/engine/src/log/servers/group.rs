@@ -112,6 +112,7 @@ impl GroupMember {
 
 struct SentBatch {
     sequence_end: Sequence,
+    space: u64,
     is_durable: bool,
 }
 
@@ -125,6 +126,8 @@ pub(super) struct Group {
     end: u64,
     /// From `floor` on.
     batches: VecDeque<SentBatch>,
+    /// What those take on each server.
+    pub space: u64,
     stalled_tick_count: u32,
 }
 
@@ -137,6 +140,7 @@ impl Group {
             floor: FIRST_BATCH_NUMBER,
             end: FIRST_BATCH_NUMBER,
             batches: VecDeque::new(),
+            space: 0,
             stalled_tick_count: 0,
         }
     }
@@ -150,8 +154,9 @@ impl Group {
     }
 
     /// Returns the number of a new batch, whose records are all before `sequence_end`.
-    pub fn add_batch(&mut self, sequence_end: Sequence) -> u64 {
-        self.batches.push_back(SentBatch { sequence_end, is_durable: false });
+    pub fn add_batch(&mut self, sequence_end: Sequence, space: u64) -> u64 {
+        self.space += space;
+        self.batches.push_back(SentBatch { sequence_end, space, is_durable: false });
         self.floor + self.batches.len() as u64 - 1
     }
 
@@ -171,8 +176,8 @@ impl Group {
 
     /// Raises the floor over the batches whose records are all before `oldest_needed`. Rule `DropOnlyCheckpointedBatches`.
     pub fn raise_floor(&mut self, oldest_needed: Sequence) {
-        while self.batches.pop_front_if(|batch| batch.sequence_end <= oldest_needed).is_some() {
-            self.floor += 1;
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.sequence_end <= oldest_needed) {
+            (self.floor, self.space) = (self.floor + 1, self.space - batch.space);
         }
         self.advance_end();
     }
@@ -256,7 +261,7 @@ impl Group {
 #[test]
 fn publishes_no_end_beyond_a_batch_that_is_not_durable() {
     let mut group = Group::new(0, Vec::new());
-    let [first, second, third] = [3, 2, 5].map(|sequence_end| group.add_batch(sequence_end));
+    let [first, second, third] = [3, 2, 5].map(|sequence_end| group.add_batch(sequence_end, 0));
     let get_range = |group: &Group| group.to_published().floor..group.to_published().end;
     [first, third].into_iter().for_each(|number| group.record_durable(number));
     group.raise_floor(2);

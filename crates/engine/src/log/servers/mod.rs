@@ -6,8 +6,10 @@ mod membership;
 mod pool;
 mod selection;
 mod sender;
+mod space;
 mod state;
 
 pub use self::pool::LogServerInfo;
 pub(crate) use self::pool::ServerPool;
+pub(crate) use self::pool::SpaceLimit;
 pub(super) use self::sender::ServerLog;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wakedisk_log_protocol::{LogServerClient, LogServerError, LogServerResult, ServerStatus};
 
 use super::selection::Candidate;
+use super::space::{compute_capacity_share, subtract_segment_reserve};
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A rolling restart continues soon after a server has returned, so its return must be noticed quickly.
@@ -25,8 +26,9 @@ const MIN_QUARANTINE: Duration = Duration::from_secs(1);
 const MAX_QUARANTINE: Duration = Duration::from_secs(60);
 /// A server that has used more of its capacity joins no new group.
 const MAX_USED_FRACTION: f64 = 0.9;
-/// A log takes up to three times its size target, and the padding of its batches.
-const SPACE_PER_SIZE_TARGET: u64 = 4;
+/// A log takes up to this many times its size target.
+const SPACE_PER_SIZE_TARGET: u64 = 3;
+const WARNING_DURATION: Duration = Duration::from_secs(60);
 
 /// What a host knows about one of its log servers.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +40,25 @@ pub struct LogServerInfo {
     pub is_member: bool,
     /// Why the server cannot join a group.
     pub error: Option<String>,
+    /// Says which of its limits has been too small for this host's load within the last minute.
+    pub warning: Option<String>,
     pub failure_count: u64,
+}
+
+/// The space that a log may take on its servers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SpaceLimit {
+    pub byte_count: u64,
+    /// The setting of the servers from which it follows.
+    flag: &'static str,
+    server_index: usize,
+}
+
+impl SpaceLimit {
+    /// Returns the space that the batches of one checkpoint interval should take.
+    pub fn get_size_target(self) -> u64 {
+        (self.byte_count / SPACE_PER_SIZE_TARGET).max(1)
+    }
 }
 
 pub(crate) struct Server {
@@ -55,6 +75,8 @@ struct Health {
     max_log_bytes: Option<u64>,
     failure_count: u64,
     quarantine: Option<Quarantine>,
+    /// With the time at which it ends.
+    warning: Option<(Instant, String)>,
     /// Those of the latest successful requests for the status, oldest first.
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
     /// When the request for the status that is in flight was sent.
@@ -114,6 +136,7 @@ impl Server {
             zone: health.zone.clone(),
             is_member: false,
             error,
+            warning: health.warning.clone().filter(|(end, _)| Instant::now() < *end).map(|(_, text)| text),
             failure_count: health.failure_count,
         }
     }
@@ -197,10 +220,33 @@ impl ServerPool {
         self.has_changed.notify_waiters();
     }
 
+    /// Lists the `--max-log-size` of each server, and the share of the `--capacity` of each of `member_indices`, on
+    /// which the log has `own_bytes`.
+    pub fn list_space_limits(&self, member_indices: &[usize], own_bytes: u64) -> Vec<SpaceLimit> {
+        let list_limits = |(server_index, server): (usize, &Server)| {
+            let health = server.health.lock();
+            let status = health.status.iter().flatten().find(|_| member_indices.contains(&server_index));
+            let share = status.map(|status| compute_capacity_share(status, own_bytes));
+            [("--max-log-size", health.max_log_bytes.map(subtract_segment_reserve)), ("--capacity", share)]
+                .map(|(flag, byte_count)| Some(SpaceLimit { byte_count: byte_count?, flag, server_index }))
+        };
+        self.servers.iter().enumerate().flat_map(list_limits).flatten().collect()
+    }
+
+    /// Notes that the host's load needs `needed_bytes`, which is more than `limit`.
+    pub fn record_shortage(&self, SpaceLimit { byte_count, flag, server_index }: SpaceLimit, needed_bytes: u64) {
+        let (server, now) = (&self.servers[server_index], Instant::now());
+        let [available_mib, needed_mib] = [byte_count >> 20, needed_bytes.div_ceil(1 << 20)];
+        let text = format!("its {flag} leaves the host {available_mib} MiB, and the load needs {needed_mib}");
+        let previous = server.health.lock().warning.replace((now + WARNING_DURATION, text.clone()));
+        if previous.is_none_or(|(end, _)| end <= now) {
+            tracing::warn!(log_server = server.url, cause = text, "a log server is too small for this host's load");
+        }
+    }
+
     /// Returns `log_size_target`, or less if a log with that target would exceed the `max_log_bytes` of a server.
     pub fn get_limited_size_target(&self) -> u64 {
-        let limits = self.servers.iter().filter_map(|server| server.health.lock().max_log_bytes);
-        limits.map(|limit| limit / SPACE_PER_SIZE_TARGET).fold(self.log_size_target, u64::min).max(1)
+        self.list_space_limits(&[], 0).into_iter().map(SpaceLimit::get_size_target).fold(self.log_size_target, u64::min)
     }
 
     /// Returns whether another server in the zone of `server_index` is usable, and has not failed recently.

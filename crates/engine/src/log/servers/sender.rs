@@ -13,6 +13,7 @@ use wakedisk_log_protocol::{self as log_protocol, LogServerError, LogServerResul
 
 use super::group::MemberFault;
 use super::pool::ServerPool;
+use super::space::estimate_batch_space;
 use super::state::{Answer, Outcome, RequestKind, ServerState, Target, Targets, UnusedStream};
 use crate::bucket::create_stream_id;
 use crate::log::Log;
@@ -72,6 +73,10 @@ impl ServerLog {
                 return log.record_fallback(queue.redirect_waiters(Instant::now()));
             }
             let [small, large] = [false, true].map(|is_large| take_batch(log, &mut queue, &mut state, is_large));
+            // The time of a large batch says nothing about the servers, so a check shows whether they answer.
+            if large.is_some() && state.count_requests(RequestKind::SmallBatch) == 0 {
+                queue.request_empty_batch();
+            }
             [small.or_else(|| take_check(log, &mut queue, &mut state)), large]
         };
         transmissions.into_iter().flatten().for_each(|transmission| self.transmit_request(log, transmission));
@@ -216,7 +221,9 @@ fn take_batch(log: &Log, queue: &mut LogQueue, state: &mut ServerState, is_large
     }
     let mut batch = queue.take_batch(route, sequences, number, now);
     let (entries, records) = (std::mem::take(&mut batch.entries), std::mem::take(&mut batch.records));
-    let (batch_number, targets) = state.add_request(number, Some(batch), log.environment.get_boot_time());
+    let space = estimate_batch_space(&entries);
+    log.counters.server_space_bytes.fetch_add(space, Relaxed);
+    let (batch_number, targets) = state.add_request(number, Some((batch, space)), log.environment.get_boot_time());
     Some(Transmission { targets, batch: Some((batch_number, entries, records)) })
 }
 

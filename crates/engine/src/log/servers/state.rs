@@ -134,6 +134,10 @@ impl ServerState {
         self.requests.iter().filter(|request| Some(request.group_number) == self.active_number)
     }
 
+    pub fn get_space(&self) -> u64 {
+        self.groups.iter().map(|group| group.space).sum()
+    }
+
     pub fn count_requests(&self, kind: RequestKind) -> usize {
         self.iter_active_requests().filter(|request| request.kind == kind).count()
     }
@@ -163,16 +167,16 @@ impl ServerState {
             && !(is_large && self.iter_active_requests().any(is_blocking))
     }
 
-    /// Adds a request of the active group, which is a check if `batch` is `None`. Returns the batch's number.
+    /// Adds a request of the active group, which is a check if `batch`, with its space, is `None`. Returns the batch's number.
     pub fn add_request(
         &mut self,
         number: RequestNumber,
-        batch: Option<Batch>,
+        batch: Option<(Batch, u64)>,
         first_sent_at: Duration,
     ) -> (u64, Targets) {
         let group_number = self.active_number.expect("is_writable found an active group");
         let group = self.find_group(group_number).expect("the active group is listed");
-        let batch = batch.map(|batch| (group.add_batch(batch.sequence_end), batch));
+        let batch = batch.map(|(batch, space)| (group.add_batch(batch.sequence_end, space), batch));
         let (batch_number, kind) = match &batch {
             Some((batch_number, batch)) if batch.route.is_large => (*batch_number, RequestKind::LargeBatch),
             Some((batch_number, _)) => (*batch_number, RequestKind::SmallBatch),
@@ -259,7 +263,7 @@ impl ServerState {
             faults.extend(group_faults.into_iter().filter(|_| Some(group.number) == self.active_number));
             for request in self.requests.iter_mut().filter(|request| request.group_number == group.number) {
                 request.tick_count += 1;
-                let is_overdue = group.is_stalled() && request.kind != RequestKind::LargeBatch
+                let is_overdue = group.is_stalled()
                     || request.tick_count >= OVERDUE_TICK_COUNT + request.get_byte_count() / BYTES_PER_TICK;
                 if is_overdue && !std::mem::replace(&mut request.is_overdue, true) {
                     request.batch.iter().for_each(|(_, batch)| redirect_batch(batch));

@@ -207,6 +207,25 @@ async fn uses_the_main_bucket_while_two_zones_are_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_flush_waits_no_longer_for_two_silent_zones_than_a_small_one() {
+    for delay_milliseconds in [0, 20, 40, 60, 80] {
+        let log_servers = LogServers::new(3);
+        let urls = log_servers.list_urls();
+        let cluster = crate::fixture::Cluster { log_servers: Some(log_servers), ..Default::default() };
+        let configure = |config: &mut wakedisk_engine::EngineConfig| {
+            (config.log_servers, config.pack_size, config.inline_limit) = (urls, 16 << 20, 4 << 20);
+        };
+        let mut scenario = Scenario::start_in_cluster(cluster, configure).await;
+        sleep(Duration::from_millis(1000 + delay_milliseconds)).await;
+        (0..2).for_each(|index| scenario.get_server(index).pause());
+        let started_at = Instant::now();
+        scenario.write_and_flush(0..400).await;
+        assert!(started_at.elapsed() < Duration::from_millis(200), "latency={:?}", started_at.elapsed());
+        assert!(scenario.holder.get_metric("flush_record_bytes") > f64::from(512 << 10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn uses_the_main_bucket_while_the_servers_are_full() {
     let options = LogServerOptions { max_log_bytes: 1 << 20, ..LogServerOptions::default() };
     let mut scenario = Scenario::start_with_servers(LogServers::with_options(3, 0, options)).await;
