@@ -54,8 +54,8 @@ A host of 0.5.0 recovered every flush of a shrunk group after the loss of the ho
 Each test in `rules::retired_groups` fails with its mechanism disabled: with checkpoints for every retired group or for none, without the removal, with the removal from an active group or beside an
 incomplete member, without the limit on groups, and with retired streams counted as load.
 
-The simulator removes a member in 54 of 200 seeds with log servers. It is weak for the rule `ShrinkOnlyToCompleteMembers`: without that, none of 600 seeds failed, since the incomplete member must also be the only one
-that a takeover reads. The model and `member_stays_listed_while_another_lacks_a_batch` cover it.
+The simulator removes a member in 54 of 200 seeds with log servers. Its takeovers are weak for the rule `ShrinkOnlyToCompleteMembers`: without that, none of 600 seeds lost a flush, since the incomplete member must also be the only one
+that a takeover reads. So it checks each swap that removes a member against the batches that have reached the others, which fails 3 of 200 seeds without the rule.
 
 ## Cost
 

@@ -83,7 +83,9 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
             check_head_swap(world, key, &Head::decode(key, old)?, &Head::decode(key, new)?)?;
         }
         (KeyKind::Descriptor, Some(old), Some(new)) => {
-            check_descriptor_swap(recorder, key, &decode_object(key, old)?, &decode_object(key, new)?)?;
+            let (old, new) = (decode_object(key, old)?, decode_object(key, new)?);
+            check_descriptor_swap(recorder, key, &old, &new)?;
+            world.log_servers.iter().try_for_each(|fleet| fleet.check_removed_members(&old, &new))?;
         }
         (KeyKind::Pack | KeyKind::Slot, Some(old), Some(new)) => anyhow::ensure!(old == new, "it was overwritten"),
         (KeyKind::Pack, None, _) => record("store.pack_created"),

@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{LogId, LogState};
-use wakedisk_log_protocol::{LogServerError, Request, StreamId};
+use wakedisk_format::{LogDescriptor, LogId, LogState, ServerGroup};
+use wakedisk_log_protocol::{Incarnation, LogServerError, Request, StreamId};
 use wakedisk_log_server::{MemoryStorage, StorageOperation};
 use wakedisk_test_support::{LogFault, LogServerConnections, LogServerOptions, LogServers, TestLogServer};
 
@@ -68,6 +68,8 @@ pub struct ServerFleet {
     /// Earlier disks of the servers of `LOSSY_ZONE`, with the server's index.
     images: Mutex<Vec<(usize, MemoryStorage)>>,
     destroyed_indexes: Mutex<BTreeSet<usize>>,
+    /// The numbers of the batches that a fault has not kept from each stream.
+    delivered_batches: Mutex<BTreeSet<(Incarnation, u64)>>,
 }
 
 impl ServerFleet {
@@ -85,6 +87,7 @@ impl ServerFleet {
             rules: Mutex::default(),
             images: Mutex::default(),
             destroyed_indexes: Mutex::default(),
+            delivered_batches: Mutex::default(),
         };
         tracing::info!(?options, has_lossy_zone, ?fleet.fault_weights, ?fleet.latency_milliseconds, "log servers start");
         fleet.save_images();
@@ -111,6 +114,34 @@ impl ServerFleet {
         let mut rules = self.rules.lock();
         rules.retain(|rule| !rule.is_over.is_cancelled());
         rules.push(Rule { server_index, host_index, fault, is_over: is_over.clone() });
+    }
+
+    fn record_request(&self, request: &Request, fault: Option<&LogFault>) {
+        if let Request::Append { incarnation, batch, .. } = request
+            && !matches!(fault, Some(LogFault::LoseRequest | LogFault::Refuse(_) | LogFault::RefuseSend(_)))
+        {
+            self.delivered_batches.lock().insert((*incarnation, batch.number));
+        }
+    }
+
+    /// Rule `ShrinkOnlyToCompleteMembers`. A takeover rarely reads only the member that lacks a batch, so this checks the swap.
+    pub fn check_removed_members(&self, old: &LogDescriptor, new: &LogDescriptor) -> anyhow::Result<()> {
+        let has_shrunk = |group: &&ServerGroup| {
+            old.server_groups.iter().any(|old| old.number == group.number && old.members.len() > group.members.len())
+        };
+        let delivered_batches = self.delivered_batches.lock();
+        for ServerGroup { number, members, floor, end } in new.server_groups.iter().filter(has_shrunk) {
+            for member in members {
+                let missing =
+                    (*floor..*end).find(|batch| !delivered_batches.contains(&(member.incarnation.into(), *batch)));
+                anyhow::ensure!(
+                    missing.is_none(),
+                    "group {number} shrank although {} lacks batch {missing:?}",
+                    member.url
+                );
+            }
+        }
+        Ok(())
     }
 
     fn choose_request_fault(
@@ -158,9 +189,15 @@ pub fn connect_log_servers(
     for (server_index, connection) in connections.0.iter().enumerate() {
         let (network, world) = (world.random.draw_bool(0.4).then(|| network.clone()), Arc::downgrade(world));
         connection.set_latency(fleet.latency_milliseconds.clone());
-        connection.set_interceptor(move |request| match world.upgrade()? {
-            _ if network.as_ref().is_some_and(|network| network.is_partitioned()) => Some(LogFault::LoseRequest),
-            world => world.log_servers.as_ref()?.choose_request_fault(&world, server_index, host_index, request),
+        connection.set_interceptor(move |request| {
+            let world = world.upgrade()?;
+            let fleet = world.log_servers.as_ref()?;
+            let fault = match network.as_ref().is_some_and(|network| network.is_partitioned()) {
+                true => Some(LogFault::LoseRequest),
+                false => fleet.choose_request_fault(&world, server_index, host_index, request),
+            };
+            fleet.record_request(request, fault.as_ref());
+            fault
         });
     }
     Some(connections)
