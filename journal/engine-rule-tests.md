@@ -186,3 +186,8 @@ The tests are in `rules::server_takeover`. All removals were in one build, selec
 Each of the eleven rules of the model `resumption` was removed in the same way, and the test that `tools/model/tests/engine_tests.rs`
 names for it failed. No other test of resumption failed, except for `JournalBeforeCompleting`, without which eight do. The five rules of hand-overs were removed
 in two builds, four in one and `RecordHandoverNonce` in the other, and the test of each failed.
+
+## The degraded mode
+
+Each rule of the model `degraded_log` was removed behind an environment variable, and the test that `tools/model/tests/engine_tests.rs` names for it failed. So did `holder_of_an_abandoned_log_cannot_skip_the_seals` with one seal
+for each lane, and `log_that_release_0_5_0_can_recover_is_never_degraded` without the check of the format. Of `EndModeBeforeHeartbeat` only the end of the extension was removed: no engine test has a commit that is acknowledged after that heartbeat was prepared.

@@ -18,3 +18,13 @@ both of these:
 It must wait in the first, and is promised to succeed in the second. Telling the main bucket after the acknowledgement only
 shortens the time in which they are the same. Of fast flushes without a zone, the automatic takeover and no silent loss,
 one has to go, and that is the speed.
+
+**No protocol avoids that.** A flush that is faster than the slow zone C and the main bucket is acknowledged before either can have stored anything about it, so the two histories differ only in B. Whatever the host wrote
+beforehand, such as a descriptor that lists a group of two, is the same in both. The model `mirror` has the first history as the counterexample of `WriteEveryStore`.
+
+| Way out | What it gives up |
+|---|---|
+| The recoverer waits for B | The takeover after the loss of a host and one zone, whenever another zone was slow shortly before |
+| It trusts A | A flush, without an error, if one store has lost it |
+| A proves that it has lost nothing | Nothing, and log servers do it with their incarnations. A bucket has no such proof: an object that is absent looks like one that was never written |
+| A fourth zone | It is another product, and fails in the same way with two slow zones |

@@ -25,17 +25,20 @@ flush takes 0.9 s (one run, on a machine with a load average of 150 on 32 cores)
 
 **Cost.** None while no lane is stuck. Added lanes stay until the log ends, and a takeover seals each of them.
 
-**What remains.** Flushes still pause for about a second, until a heartbeat has published new lanes. A disk's flushes stall if they wait
-for a pack in the silent partition. Skipping a slot would change the protocol, and was not tried. Two more cases were measured on the
+**What remained.** Flushes still pause for about a second, until a heartbeat has published new lanes. A disk's flushes stall if they wait
+for a pack in the silent partition. Two more cases were measured on the
 real binary, with 20 disks and one of four shards paused:
 
 - The lanes are used up after five minutes (one run), or within 20 s with `--put-budget=2000`. Nearly all flushes then stall.
 - If the shard has the log's descriptor, each disk completes no flush for 14 to 29 s of a pause of 30 s.
   The disks stall at different times, so the host's longest gap is only 3 to 5 s.
 
-`tests/reproductions/k19_silent_partition.py` shows both.
+**The second fix**, in format 6, lets lanes skip slots and commits extend the lease: [silent-partitions.md](../silent-partitions.md) has the options, the cost and the rest.
+The script of those two cases then had no disk without a flush for 10 s in either.
 
 **Wrong guess.** The first test measured the longest time without any completed flush. It passed without the fix, because checkpoints
 complete some flushes.
 
 **Test.** `flushes_continue_while_one_partition_is_silent_or_throttles`.
+
+For the second fix, `flushes_continue_while_a_partition_stays_silent_or_has_the_descriptor`, `idle_host_keeps_its_lease_while_the_descriptor_is_silent` and `large_record_in_a_silent_partition_is_sent_again`, which failed without it, and `rules::degraded_log`.

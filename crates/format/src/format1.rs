@@ -345,7 +345,13 @@ pub(crate) fn parse_commit_header(payload: &[u8]) -> Result<crate::CommitHeader>
     Ok(match parse_payload(payload)? {
         CommitHeader::Records(entries) => {
             let entries = entries.into_iter().map(convert_commit_entry).collect::<Result<_>>()?;
-            crate::CommitHeader::Records { entries, ends: Vec::new(), store_index: None, group_ends: Vec::new() }
+            crate::CommitHeader::Records {
+                entries,
+                ends: Vec::new(),
+                store_index: None,
+                group_ends: Vec::new(),
+                mode: Default::default(),
+            }
         }
         CommitHeader::Seal => crate::CommitHeader::Seal,
     })

@@ -167,6 +167,10 @@ impl Invariants for LogDescriptor {
         }
         check_server_groups(self)?;
         ensure!(
+            !self.is_degraded || self.features.contains(Features::WRITES_FORMAT_6),
+            "is_degraded is set in a descriptor without format 6"
+        );
+        ensure!(
             self.state != LogState::Active || self.evicted_attachment.is_none(),
             "an active log has evicted_attachment set"
         );

@@ -57,7 +57,8 @@ pub use ids::{
 };
 pub use invariants::Invariants;
 pub use log::{
-    ARCHIVE_LANE, Claim, CommitEntry, CommitHeader, LogArchive, LogDescriptor, LogState, RecordId, RecoveryOutcome,
+    ARCHIVE_LANE, Claim, CommitEntry, CommitHeader, CommitMode, LogArchive, LogDescriptor, LogState,
+    MAX_SKIPPED_SLOT_COUNT, RecordId, RecoveryOutcome,
 };
 pub use log_servers::{
     BatchId, SERVER_GROUP_SIZES, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, decode_batch_index, encode_batch_index,

@@ -41,7 +41,7 @@ impl LogArchive {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RecoveryOutcome {
-    /// The slot of the seal of each lane in the main bucket.
+    /// The slot of the seal that ends each lane in the main bucket. Further seals may follow it.
     pub seals: Vec<u64>,
     /// Disks whose head or records are unreadable. They stay held, and while there are any, no slot is deleted.
     pub damaged_disks: Vec<DiskKey>,
@@ -83,6 +83,8 @@ pub struct LogDescriptor {
     pub floors: Vec<u64>,
     /// The slot below which each lane has got commits. Empty before release 0.4.0.
     pub ends: Vec<u64>,
+    /// See [`CommitMode::is_degraded`]. Requires [`Features::WRITES_FORMAT_6`].
+    pub is_degraded: bool,
     /// The number of the [`CheckpointTable`](crate::CheckpointTable) that replaces some records below the floors.
     pub checkpoint_table: Option<u64>,
     /// Covers every swap of a head on which `floors` and `checkpoint_table` rely. Releases before 0.4.0 drop it.
@@ -214,6 +216,25 @@ impl CommitEntry {
     }
 }
 
+/// A lane of the main bucket skips at most this many slots in a row.
+pub const MAX_SKIPPED_SLOT_COUNT: u64 = 8;
+
+/// The part of a commit in the main bucket that only a log with [`Features::WRITES_FORMAT_6`] sets.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CommitMode {
+    /// Once this object is stored, the log's host may skip slots, and such commits extend its lease without a heartbeat.
+    pub is_degraded: bool,
+    /// The slots directly before this one that the host has skipped. Each is absent, a seal, or an unacknowledged commit.
+    pub skipped_slot_count: u64,
+}
+
+impl CommitMode {
+    /// Returns the slots that the commit in `slot` has skipped.
+    pub fn get_skipped_slots(self, slot: u64) -> Range<u64> {
+        slot.saturating_sub(self.skipped_slot_count.min(MAX_SKIPPED_SLOT_COUNT))..slot
+    }
+}
+
 /// The first section of a slot. The records follow it in the order of the entries.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CommitHeader {
@@ -225,6 +246,7 @@ pub enum CommitHeader {
         store_index: Option<u8>,
         /// Of the log's lane groups when it was sent, except its own. Releases before 0.4.0 ignore them.
         group_ends: Vec<GroupEnds>,
+        mode: CommitMode,
     },
     Seal,
 }

@@ -178,12 +178,14 @@ fn log_objects_round_trip_and_refuse_newer_versions() {
     }
     let id = RecordId { disk_id: 1.into(), epoch: 2, generation: 4 };
     assert_object_round_trip(CommitHeader::Records {
+        mode: wakedisk_format::CommitMode { is_degraded: true, skipped_slot_count: 3 },
         store_index: None,
         ends: vec![0, 7],
         group_ends: vec![GroupEnds { number: 1, ends: vec![0, 4] }],
         entries: vec![CommitEntry { disk_key: create_disk_key(), id, length: 5, dependency_count: 3, is_copy: true }],
     });
     assert_object_round_trip(CommitHeader::Records {
+        mode: Default::default(),
         entries: Vec::new(),
         ends: Vec::new(),
         store_index: None,
@@ -274,6 +276,7 @@ fn checks_invariants_on_writing() {
 #[test]
 fn writes_only_the_commits_of_mirrored_groups_in_version_4() {
     let create_commit = |store_index| CommitHeader::Records {
+        mode: Default::default(),
         entries: Vec::new(),
         ends: vec![1],
         store_index,

@@ -7,6 +7,7 @@ pub mod abandonment;
 pub mod archive;
 pub mod backup;
 pub mod check;
+pub mod degraded_log;
 pub mod forks;
 pub mod gc_queue;
 pub mod head_index;

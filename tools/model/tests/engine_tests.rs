@@ -498,3 +498,22 @@ fn maps_each_rule_of_quota_to_an_engine_test() {
         CreditOnlyOnce: "rules::quotas::credit_whose_response_is_lost_is_not_repeated",
     }
 }
+
+#[test]
+fn maps_each_rule_of_degraded_log_to_an_engine_test() {
+    assert_engine_tests_exist! {
+        degraded_log;
+        SkipOnlyWhileDegraded: "crate::log::lanes::skips_a_limited_number_of_overtaken_slots_and_ignores_their_completion",
+        LimitSkippedSlots: "crate::log::lanes::skips_a_limited_number_of_overtaken_slots_and_ignores_their_completion",
+        IgnoreSkippedCommits: "crate::log::lanes::skips_a_limited_number_of_overtaken_slots_and_ignores_their_completion",
+        StayDegradedWhileSkipping: "rules::degraded_log::heartbeats_keep_the_mode_until_a_commit_lists_the_skipped_slot",
+        EndModeBeforeHeartbeat: "rules::degraded_log::heartbeat_without_the_mode_ends_the_lease_extension",
+        SealSkippableSlots: "rules::degraded_log::replaced_holder_cannot_skip_the_seals",
+        FillSkippedSlots: "rules::degraded_log::recovers_a_flush_after_a_skipped_slot_and_seals_that_slot",
+        FillOnlySkippedSlots: "rules::degraded_log::refuses_a_log_without_the_commit_before_a_skipped_slot",
+        CheckSkippedSeals: "rules::degraded_log::takeover_does_not_pass_a_flush_that_replaced_its_first_seal",
+        WaitForLeaseExtension: "rules::degraded_log::forced_wake_returns_only_after_the_lease_extension",
+        CheckTrailingSeals: "rules::degraded_log::recovers_a_flush_that_replaced_a_deleted_later_seal",
+        KeepTrailingSeals: "rules::degraded_log::replaced_holder_cannot_skip_the_seals",
+    }
+}

@@ -5,6 +5,7 @@ mod sweeps;
 mod zones;
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ pub enum FaultKind {
     Crash,
     /// Cuts one host off from the store and from its peers.
     Partition,
-    /// Affects one host's requests for one kind of object.
+    /// Affects one host's requests for one kind of object, or for one shard of the store.
     PartialPartition,
     Outage,
     /// Raises one host's fault rates.
@@ -56,17 +57,40 @@ impl FaultKind {
 struct Filter {
     key_kind: Option<KeyKind>,
     method: Option<Method>,
+    shard: Option<Shard>,
+}
+
+/// A part of the store, which has a random fraction of the keys.
+#[derive(Debug, Clone, Copy, PartialEq)]
+struct Shard {
+    salt: u64,
+    shard_count: u64,
+    has_descriptors: bool,
+}
+
+impl Shard {
+    fn contains_key(self, key: &str) -> bool {
+        match KeyKind::from_key(key) {
+            KeyKind::Descriptor => self.has_descriptors,
+            _ => BuildHasherDefault::<DefaultHasher>::new().hash_one((self.salt, key)).is_multiple_of(self.shard_count),
+        }
+    }
 }
 
 impl Filter {
     fn generate(random: &Random) -> Self {
+        if random.draw_bool(0.3) {
+            let (salt, shard_count, has_descriptors) = (random.draw_u64(), random.draw(2..5), random.draw_bool(0.5));
+            return Self { shard: Some(Shard { salt, shard_count, has_descriptors }), ..Self::default() };
+        }
         let method = random.choose(&[None, None, Some(Method::Put), Some(Method::Put), Some(Method::Get)]);
-        Self { key_kind: Some(KeyKind::choose(random)), method }
+        Self { key_kind: Some(KeyKind::choose(random)), method, shard: None }
     }
 
     fn is_match(&self, request: &Request<'_>) -> bool {
         self.key_kind.is_none_or(|kind| kind == KeyKind::from_key(request.key))
             && self.method.is_none_or(|method| method == request.method)
+            && self.shard.is_none_or(|shard| shard.contains_key(request.key))
     }
 }
 
@@ -194,7 +218,7 @@ pub async fn pause_at_random_request(world: &World, host: &Host, operation: impl
     let key_kind = random.choose(&[KeyKind::Head, KeyKind::Head, KeyKind::Descriptor, KeyKind::choose(random)]);
     let action = Action::PauseAfter(random.draw(0..6), host.process.clone(), triggered.clone());
     let until = async { _ = triggered.run_until_cancelled(operation).await };
-    host.network.apply_rule(world, Filter { key_kind: Some(key_kind), method: None }, action, until).await;
+    host.network.apply_rule(world, Filter { key_kind: Some(key_kind), ..Filter::default() }, action, until).await;
     triggered.is_cancelled().then_some(key_kind)
 }
 

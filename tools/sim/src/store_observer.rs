@@ -92,7 +92,13 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
         (KeyKind::Pack, _, None) => record("store.pack_deleted"),
         (KeyKind::Slot, None, Some(new)) => match CommitHeader::decode(key, new)?.0 {
             CommitHeader::Seal => record("store.seal_created"),
-            CommitHeader::Records { entries, .. } => {
+            CommitHeader::Records { entries, mode, .. } => {
+                if mode.is_degraded {
+                    recorder.add_count("log.degraded_commit", 1);
+                }
+                if mode.skipped_slot_count > 0 {
+                    recorder.add_count("log.commit_after_skipped_slot", 1);
+                }
                 for entry in entries.iter().filter(|entry| entry.length > LARGE_RECORD_BYTES) {
                     recorder.add_count(if entry.is_copy { "log.large_record_copy" } else { "log.large_record" }, 1);
                 }

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::Semaphore;
-use wakedisk_format::{CommitEntry, CommitHeader, FormatError, GroupEnds, LogId, Record, encode_object, keys};
+use wakedisk_format::{
+    CommitEntry, CommitHeader, CommitMode, FormatError, GroupEnds, LogId, Record, encode_object, keys,
+};
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::header_limits::{HeaderLimits, HeaderPermit};
@@ -33,14 +35,15 @@ pub(crate) struct IndexedCommit {
     /// See [`CommitHeader::Records`].
     pub ends: Vec<u64>,
     pub group_ends: Vec<GroupEnds>,
+    pub mode: CommitMode,
 }
 
 impl IndexedCommit {
     /// Returns `None` for a seal.
     fn from_header(slot: SlotId, header: CommitHeader, header_size: usize) -> Option<Self> {
-        let CommitHeader::Records { entries, ends, group_ends, .. } = header else { return None };
+        let CommitHeader::Records { entries, ends, group_ends, mode, .. } = header else { return None };
         let copies = locate_copies(SourceId::MainBucket, slot, header_size as u64, entries).collect();
-        Some(Self { copies, ends, group_ends })
+        Some(Self { copies, ends, group_ends, mode })
     }
 }
 
@@ -71,19 +74,11 @@ impl SlotStore {
         &self.store
     }
 
-    /// Writes a commit object, in which `entries` describe `records`. Returns false if `slot` has another object.
-    pub async fn create_commit(
-        &self,
-        log_id: LogId,
-        slot: SlotId,
-        entries: Vec<CommitEntry>,
-        records: Vec<Bytes>,
-        ends: Vec<u64>,
-        group_ends: Vec<GroupEnds>,
-    ) -> bool {
+    /// Writes a commit object, in which `header` describes `records`. Returns false if `slot` has another object.
+    pub async fn create_commit(&self, log_id: LogId, slot: SlotId, header: CommitHeader, records: Vec<Bytes>) -> bool {
         let key = slot.format_key(log_id);
-        let body =
-            encode_commit(&key, &CommitHeader::Records { entries, ends, store_index: None, group_ends }, records);
+        let body = encode_commit(&key, &header, records);
+        drop(header);
         matches!(self.store.create(Class::Commit.into(), &key, body).await, WriteOutcome::Written(_))
     }
 
@@ -96,7 +91,13 @@ impl SlotStore {
         records: Vec<Bytes>,
     ) -> bool {
         let key = SlotId::in_archive(number).format_key(log_id);
-        let header = CommitHeader::Records { entries, ends: Vec::new(), store_index: None, group_ends: Vec::new() };
+        let header = CommitHeader::Records {
+            entries,
+            ends: Vec::new(),
+            store_index: None,
+            group_ends: Vec::new(),
+            mode: Default::default(),
+        };
         let body = encode_commit(&key, &header, records);
         matches!(self.store.create(Class::Control.into(), &key, body).await, WriteOutcome::Written(_))
     }

@@ -9,7 +9,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use wakedisk_format::{
-    CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, Record, get_section_key_id,
+    CommitEntry, DiskKey, FormatError, LaneGroup, LogDescriptor, LogId, LogState, MAX_SKIPPED_SLOT_COUNT, Record,
+    get_section_key_id,
 };
 
 use super::log_servers::check_groups;
@@ -258,7 +259,7 @@ impl LogChecker<'_> {
         Ok(is_needed.then_some(descriptor))
     }
 
-    /// Returns the damaged slots from the floor on. A lane never skips a slot, so its last one tells which must exist.
+    /// Returns the damaged slots from the floor on. Each one below the last must exist, unless a commit has skipped it.
     async fn check_lane(
         &self,
         store: &SlotStore,
@@ -279,12 +280,27 @@ impl LogChecker<'_> {
             .map(|id| async move { Some((id, self.check_slot(store, id, depth).await.err()?)) });
         let mut damaged: DamagedSlots =
             stream::iter(checks).buffered(SLOT_READS_PER_LANE).filter_map(std::future::ready).collect().await;
+        if group.is_none() {
+            let missing_slots = damaged.iter().map(|(id, _)| id.slot).filter(|slot| !listed.contains(slot));
+            let successors = missing_slots.flat_map(|slot| slot + 1..end.min(slot + 1 + MAX_SKIPPED_SLOT_COUNT));
+            let skipped_slots = self.find_skipped_slots(store, lane, successors.collect()).await;
+            damaged.retain(|(id, _)| listed.contains(&id.slot) || !skipped_slots.contains(&id.slot));
+        }
         let is_unproven = |id: &SlotId| id.slot >= known.end && !listed.contains(&id.slot);
         if let Some(group) = group.filter(|_| damaged.iter().any(|(id, _)| is_unproven(id))) {
             let end = self.find_proven_end(store, group, lane, listed.range(known.end..).copied().collect()).await;
             damaged.retain(|(id, _)| !is_unproven(id) || id.slot < end);
         }
         damaged
+    }
+
+    /// Returns the slots that the readable commits in `slots` have skipped.
+    async fn find_skipped_slots(&self, store: &SlotStore, lane: usize, slots: BTreeSet<u64>) -> BTreeSet<u64> {
+        let read_slot = |slot| async move {
+            let commit = store.index_slot(REQUESTER.class, self.log_id, SlotId { lane, slot }).await;
+            stream::iter(commit.ok().flatten().unwrap_or_default().mode.get_skipped_slots(slot))
+        };
+        stream::iter(slots).map(read_slot).buffered(SLOT_READS_PER_LANE).flatten().collect().await
     }
 
     /// Returns the end that a takeover would derive from `slots`, which are in order.

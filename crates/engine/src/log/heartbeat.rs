@@ -32,7 +32,12 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
         if log.has_hidden_takeover().await {
             return;
         }
-        match writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor).await {
+        let result = tokio::select! {
+            biased;
+            result = writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor) => result,
+            never = log.substitute_late_heartbeat(|| (writer.count_awake_disks)() > 0) => never,
+        };
+        match result {
             Ok(DescriptorWrite::Written(written)) => stored = written,
             Ok(DescriptorWrite::Conflict(_)) => return,
             Err(error) => return tracing::error!(%error, "heartbeat failed"),
@@ -57,6 +62,7 @@ fn prepare_descriptor(writer: &LogWriter, log: &Log, current: &LogDescriptor) ->
     let mut queue = log.queue.lock();
     let oldest_needed = queue.release_checkpointed();
     let descriptor = protocol::descriptor::renew_lease(current, status);
+    let descriptor = protocol::descriptor::publish_mode(descriptor, log.choose_heartbeat_mode());
     let descriptor = log
         .iter_destinations()
         .fold(descriptor, |descriptor, destination| destination.prepare_heartbeat(descriptor, oldest_needed));
@@ -75,6 +81,9 @@ fn publish_lanes(log: &Log, descriptor: &LogDescriptor) {
             lane_count,
             "adding lanes, because the store leaves the commits of some unanswered"
         );
+    }
+    if descriptor.is_degraded && !previous.is_degraded {
+        tracing::warn!("the log is degraded, because the store leaves some commits or heartbeats unanswered");
     }
     log.iter_destinations().for_each(|destination| destination.record_heartbeat(log, &previous, descriptor));
     log.dispatch_records();

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use wakedisk_format::LANES_PER_RANGE;
+use tokio_util::sync::CancellationToken;
+use wakedisk_format::{LANES_PER_RANGE, MAX_SKIPPED_SLOT_COUNT};
 
 use super::queue::Sequence;
 use crate::bucket::SlotId;
@@ -14,19 +15,55 @@ const SUSPECTED_SLOT_FACTOR: usize = 4;
 /// At the default PUT budget, this leaves about one commit per second.
 const MAX_SLOWDOWN_FACTOR: f64 = 100.0;
 
+/// An undecided slot.
+struct BusySlot {
+    /// Numbers the slots of all lanes in the order in which they were taken.
+    number: u64,
+    /// The heartbeats that have seen it.
+    heartbeat_count: u32,
+    /// The later slots that have been decided.
+    overtaking_count: usize,
+    /// The large records that it may be the only slot of. Their upload can take longer than any number of small ones.
+    large_sequences: Vec<Sequence>,
+    is_skipped: CancellationToken,
+}
+
 #[derive(Default)]
 struct Lane {
     floor: u64,
-    /// One more than the highest sequence in each slot from `floor` on.
+    /// One more than the highest sequence in each slot from `floor` up to the last commit.
     sequence_ends: VecDeque<Sequence>,
-    /// While a slot is undecided, the heartbeats that have seen it so.
-    busy_heartbeat_count: Option<u32>,
+    /// The slots after the last commit that it has skipped.
+    skipped_count: u64,
+    busy_slot: Option<BusySlot>,
 }
 
 impl Lane {
     fn get_end(&self) -> u64 {
         self.floor + self.sequence_ends.len() as u64
     }
+
+    fn get_next_slot(&self) -> u64 {
+        self.get_end() + self.skipped_count
+    }
+}
+
+pub(super) struct TakenSlot {
+    pub id: SlotId,
+    /// The slots directly before it that its lane has skipped.
+    pub skipped_count: u64,
+    /// Cancelled once the lane has continued without it.
+    pub is_skipped: CancellationToken,
+}
+
+/// Whether the lanes may skip slots, which only those of the main bucket ever do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Skipping {
+    /// A recoverer may not know of skipped slots.
+    Unsupported,
+    /// It needs only a commit with `is_degraded`.
+    Supported,
+    Allowed,
 }
 
 pub(super) struct Lanes {
@@ -39,6 +76,8 @@ pub(super) struct Lanes {
     free_lanes: VecDeque<usize>,
     /// Lanes are added up to this count. It rises only when a slot is decided, so an outage adds few.
     max_lane_count: usize,
+    taken_slot_count: u64,
+    pub skipping: Skipping,
 }
 
 impl Lanes {
@@ -50,28 +89,90 @@ impl Lanes {
             published_count: lane_count,
             free_lanes: (0..lane_count).collect(),
             max_lane_count: lane_count,
+            taken_slot_count: 0,
+            skipping: Skipping::Unsupported,
         }
     }
 
     /// Large records leave a quarter of the lanes to small ones.
     pub fn has_free_lane(&self, is_large: bool) -> bool {
-        self.free_lanes.len() > if is_large { self.working_count / 4 } else { 0 }
+        let reserved_count = if is_large { self.working_count / 4 } else { 0 };
+        self.free_lanes.len() > reserved_count
+            || self.skipping == Skipping::Allowed
+                && self.free_lanes.len() + self.iter_skippable_slots().count() > reserved_count
     }
 
-    /// The lane stays busy until [`Self::complete_slot`], so it never skips a slot.
-    pub fn take_slot(&mut self) -> SlotId {
-        let index = self.free_lanes.pop_front().expect("has_free_lane found a free lane");
-        self.lanes[index].busy_heartbeat_count = Some(0);
-        SlotId { lane: self.first_lane + index, slot: self.lanes[index].get_end() }
+    /// Iterates over the lanes whose slot has been overtaken by so many others that its part of the store seems silent.
+    fn iter_skippable_slots(&self) -> impl Iterator<Item = (usize, &BusySlot)> {
+        self.lanes.iter().enumerate().filter_map(|(index, lane)| Some((index, self.get_skippable_slot(lane)?)))
     }
 
-    /// Notes that this host owns `slot`, whose records are all before `sequence_end`.
-    pub fn complete_slot(&mut self, slot: SlotId, sequence_end: Sequence) {
+    /// Rule `LimitSkippedSlots`.
+    fn get_skippable_slot<'a>(&self, lane: &'a Lane) -> Option<&'a BusySlot> {
+        lane.busy_slot.as_ref().filter(|slot| {
+            self.skipping != Skipping::Unsupported
+                && lane.skipped_count < MAX_SKIPPED_SLOT_COUNT
+                && slot.overtaking_count >= self.working_count.div_ceil(2)
+                && slot.large_sequences.is_empty()
+        })
+    }
+
+    /// Returns whether the lanes would soon run out without skipping, or have skipped a slot that no commit lists yet. Rule
+    /// `StayDegradedWhileSkipping`.
+    pub fn needs_skipping(&self) -> bool {
+        let quarter = self.working_count.div_ceil(4);
+        self.free_lanes.len() <= quarter && self.iter_skippable_slots().count() >= quarter
+            || self.lanes.iter().any(|lane| lane.skipped_count > 0)
+    }
+
+    /// Makes the slots skippable whose large records have all become durable elsewhere.
+    pub fn retain_large_records(&mut self, is_pending: impl Fn(Sequence) -> bool) {
+        for slot in self.lanes.iter_mut().filter_map(|lane| lane.busy_slot.as_mut()) {
+            slot.large_sequences.retain(|sequence| is_pending(*sequence));
+        }
+    }
+
+    /// The lane stays busy until [`Self::complete_slot`], or until a later call finds no free lane and skips the oldest
+    /// slot. Rules `RetryUndecidedSlot` and `SkipOnlyWhileDegraded`: [`Self::has_free_lane`] must have returned true.
+    pub fn take_slot(&mut self, large_sequences: Vec<Sequence>) -> TakenSlot {
+        let find_oldest = |lanes: &Self| Some(lanes.iter_skippable_slots().min_by_key(|(_, slot)| slot.number)?.0);
+        let index = self.free_lanes.pop_front().or_else(|| find_oldest(self)).expect("has_free_lane found a lane");
+        let (lane, number, is_skipped) = (&mut self.lanes[index], self.taken_slot_count, CancellationToken::new());
+        self.taken_slot_count += 1;
+        let slot = BusySlot {
+            number,
+            heartbeat_count: 0,
+            overtaking_count: 0,
+            large_sequences,
+            is_skipped: is_skipped.clone(),
+        };
+        if let Some(skipped) = lane.busy_slot.replace(slot) {
+            skipped.is_skipped.cancel();
+            lane.skipped_count += 1;
+        }
+        let id = SlotId { lane: self.first_lane + index, slot: lane.get_next_slot() };
+        TakenSlot { id, skipped_count: lane.skipped_count, is_skipped }
+    }
+
+    /// Notes that this host owns `slot`, whose records are all before `sequence_end`. Returns false if the slot has been
+    /// skipped. Rule `IgnoreSkippedCommits`.
+    pub fn complete_slot(&mut self, slot: SlotId, sequence_end: Sequence) -> bool {
         let index = slot.lane - self.first_lane;
-        self.lanes[index].sequence_ends.push_back(sequence_end);
-        self.lanes[index].busy_heartbeat_count = None;
+        let lane = &mut self.lanes[index];
+        let is_current = slot.slot == lane.get_next_slot();
+        let Some(completed) = lane.busy_slot.take_if(|_| is_current) else { return false };
+        lane.sequence_ends.extend((0..std::mem::take(&mut lane.skipped_count)).map(|_| 0).chain([sequence_end]));
+        for slot in self.lanes.iter_mut().filter_map(|lane| lane.busy_slot.as_mut()) {
+            slot.overtaking_count += usize::from(slot.number < completed.number);
+        }
         self.free_lanes.push_back(index);
         self.max_lane_count = (self.lanes.len() + self.working_count).min(LANES_PER_RANGE);
+        true
+    }
+
+    /// Returns the slot that the first lane is writing, or will write next.
+    pub fn get_first_lane_slot(&self) -> u64 {
+        self.lanes[0].get_next_slot()
     }
 
     /// Iterates over the slot below which each lane is known to have records.
@@ -90,11 +191,11 @@ impl Lanes {
         self.lanes.iter_mut().map(raise_floor).collect()
     }
 
-    /// Adds a lane for each one that is stuck. Call it before [`Self::raise_floors`] for each heartbeat.
+    /// Adds a lane for each one that is stuck, and cannot skip its slot. Call it before [`Self::raise_floors`] for each heartbeat.
     pub fn replace_stuck_lanes(&mut self) {
         let mut busy_count = 0;
-        for heartbeat_count in self.lanes.iter_mut().filter_map(|lane| lane.busy_heartbeat_count.as_mut()) {
-            *heartbeat_count += 1;
+        for slot in self.lanes.iter_mut().filter_map(|lane| lane.busy_slot.as_mut()) {
+            slot.heartbeat_count += 1;
             busy_count += 1;
         }
         let suspected_count = (SUSPECTED_SLOT_FACTOR * self.count_stuck_lanes()).min(busy_count);
@@ -105,11 +206,15 @@ impl Lanes {
     }
 
     fn count_stuck_lanes(&self) -> usize {
-        self.lanes.iter().filter(|lane| lane.busy_heartbeat_count >= Some(STUCK_HEARTBEAT_COUNT)).count()
+        let is_stuck = |lane: &&Lane| {
+            lane.busy_slot.as_ref().is_some_and(|slot| slot.heartbeat_count >= STUCK_HEARTBEAT_COUNT)
+                && self.get_skippable_slot(lane).is_none()
+        };
+        self.lanes.iter().filter(is_stuck).count()
     }
 
-    /// Returns the factor, at least 1, by which commits should become fewer and larger. Each one risks a lane while a
-    /// part of the store is silent, so at the full rate `LANES_PER_RANGE` would last only seconds.
+    /// Returns the factor, at least 1, by which commits should become fewer and larger. Without skipping, each risks a lane
+    /// while a part of the store is silent, so at the full rate `LANES_PER_RANGE` would last only seconds.
     pub fn get_slowdown_factor(&self) -> f64 {
         let remaining_fraction = 1.0 - self.count_stuck_lanes() as f64 / LANES_PER_RANGE as f64;
         remaining_fraction.powi(-3).min(MAX_SLOWDOWN_FACTOR)
@@ -128,27 +233,70 @@ mod tests {
     #[test]
     fn raises_floors_only_over_checkpointed_slots() {
         let mut lanes = Lanes::new(256, 3);
-        let [first, second] = [(); 2].map(|()| lanes.take_slot());
+        let [first, second] = [(); 2].map(|()| lanes.take_slot(Vec::new()).id);
         lanes.complete_slot(second, 2);
         lanes.complete_slot(first, 1);
         assert_eq!([0, 1, 2].map(|sequence| lanes.raise_floors(sequence)), [[0, 0, 0], [1, 0, 0], [1, 1, 0]]);
-        assert_eq!([(); 3].map(|()| lanes.take_slot()).map(|id| (id.lane, id.slot)), [(258, 0), (257, 1), (256, 1)]);
+        assert_eq!(
+            [(); 3].map(|()| lanes.take_slot(Vec::new()).id).map(|id| (id.lane, id.slot)),
+            [(258, 0), (257, 1), (256, 1)]
+        );
     }
 
     #[test]
     fn replaces_a_stuck_lane_only_while_others_work_and_uses_it_once_it_is_published() {
         let mut lanes = Lanes::new(0, 2);
-        let [_stuck, other] = [(); 2].map(|()| lanes.take_slot());
+        let [_stuck, other] = [(); 2].map(|()| lanes.take_slot(Vec::new()).id);
         (0..3).for_each(|_| lanes.replace_stuck_lanes());
         assert_eq!(lanes.raise_floors(0).len(), 2);
         lanes.complete_slot(other, 1);
-        lanes.take_slot();
+        lanes.take_slot(Vec::new());
         lanes.replace_stuck_lanes();
         // The younger undecided slot counts as stuck too.
         assert_eq!((lanes.raise_floors(0).len(), lanes.has_free_lane(false)), (4, false));
         lanes.record_heartbeat(3);
-        assert_eq!((lanes.take_slot().lane, lanes.has_free_lane(false)), (2, false));
+        assert_eq!((lanes.take_slot(Vec::new()).id.lane, lanes.has_free_lane(false)), (2, false));
         (0..3).for_each(|_| lanes.replace_stuck_lanes());
         assert_eq!(lanes.raise_floors(0).len(), 4);
+    }
+
+    #[test]
+    fn skips_a_limited_number_of_overtaken_slots_and_ignores_their_completion() {
+        let mut lanes = Lanes::new(0, 2);
+        lanes.skipping = Skipping::Supported;
+        let [mut stuck, mut other] = [(); 2].map(|()| lanes.take_slot(Vec::new()));
+        assert!(!lanes.needs_skipping());
+        for skipped_count in 1..=MAX_SKIPPED_SLOT_COUNT + 1 {
+            assert!(lanes.complete_slot(other.id, 1));
+            other = lanes.take_slot(Vec::new());
+            assert!(lanes.complete_slot(other.id, 1));
+            other = lanes.take_slot(Vec::new());
+            lanes.skipping = Skipping::Supported;
+            assert!(lanes.needs_skipping() && !lanes.has_free_lane(false));
+            lanes.skipping = Skipping::Allowed;
+            assert_eq!(lanes.has_free_lane(false), skipped_count <= MAX_SKIPPED_SLOT_COUNT);
+            if skipped_count <= MAX_SKIPPED_SLOT_COUNT {
+                let skipped = std::mem::replace(&mut stuck, lanes.take_slot(Vec::new()));
+                assert_eq!((stuck.id.lane, stuck.id.slot, stuck.skipped_count), (0, skipped_count, skipped_count));
+                assert!(skipped.is_skipped.is_cancelled() && !lanes.complete_slot(skipped.id, 1));
+            }
+            assert!(lanes.needs_skipping());
+            assert_eq!(lanes.iter_ends().next(), Some(0));
+        }
+        assert!(lanes.complete_slot(stuck.id, 2));
+        assert_eq!([1, 2].map(|sequence| lanes.raise_floors(sequence)[0]), [stuck.id.slot, stuck.id.slot + 1]);
+    }
+
+    #[test]
+    fn skips_a_large_record_only_once_it_is_durable() {
+        let mut lanes = Lanes::new(0, 2);
+        lanes.skipping = Skipping::Allowed;
+        let [_large, other] = [vec![7], Vec::new()].map(|sequences| lanes.take_slot(sequences));
+        lanes.complete_slot(other.id, 1);
+        lanes.take_slot(Vec::new());
+        for is_pending in [true, false] {
+            lanes.retain_large_records(|_| is_pending);
+            assert_eq!(lanes.has_free_lane(false), !is_pending);
+        }
     }
 }

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use wakedisk_format::LogDescriptor;
+use wakedisk_format::{CommitHeader, CommitMode, LogDescriptor};
 use wakedisk_store::UploadPermit;
 
 use super::committer::{Pause, run_committer};
+use super::degraded::{EMPTY_COMMIT_INTERVAL, ModeNumber};
 use super::destination::LogDestination;
-use super::lanes::Lanes;
+use super::lanes::{Lanes, TakenSlot};
 use super::queue::{Batch, Destination, Route, Sequence};
 use super::{Log, LogWriter};
-use crate::bucket::SlotId;
 use crate::config::EngineConfig;
 use crate::pacing::commit::{CommitController, Conditions, Plan};
 use crate::protocol;
@@ -27,7 +28,18 @@ const POLLING_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) struct MainBucket {
     pub lanes: Mutex<Lanes>,
     pub controller: Mutex<CommitController>,
+    /// Changes only while the log's queue and `lanes` are locked.
+    pub mode_number: AtomicU64,
+    /// Asks for a commit at once, even without records, unless one has just been sent.
+    is_commit_requested: AtomicBool,
     has_work: Notify,
+}
+
+struct PlannedCommit {
+    batch: Batch,
+    slot: TakenSlot,
+    /// `None` unless the commit has `is_degraded`.
+    mode_number: Option<ModeNumber>,
 }
 
 impl LogDestination for MainBucket {
@@ -50,8 +62,9 @@ impl LogDestination for MainBucket {
         protocol::descriptor::publish_main_lanes(descriptor, floors, lanes.iter_ends().collect())
     }
 
-    fn record_heartbeat(&self, _: &Log, _: &LogDescriptor, descriptor: &LogDescriptor) {
+    fn record_heartbeat(&self, log: &Log, _: &LogDescriptor, descriptor: &LogDescriptor) {
         self.lanes.lock().record_heartbeat(descriptor.floors.len());
+        log.record_published_mode(descriptor);
     }
 }
 
@@ -60,8 +73,15 @@ impl MainBucket {
         Self {
             lanes: Mutex::new(Lanes::new(0, config.lane_count)),
             controller: Mutex::new(CommitController::new(config, Instant::now())),
+            mode_number: AtomicU64::new(0),
+            is_commit_requested: AtomicBool::new(false),
             has_work: Notify::new(),
         }
+    }
+
+    pub fn request_commit(&self) {
+        self.is_commit_requested.store(true, Relaxed);
+        self.dispatch_records();
     }
 
     async fn commit_batches(self: Arc<Self>, writer: Arc<LogWriter>, log: Arc<Log>) {
@@ -72,7 +92,7 @@ impl MainBucket {
         run_committer(&writer, &self.has_work, plan_commit).await;
     }
 
-    fn plan_batch(&self, writer: &LogWriter, log: &Log) -> Result<(Batch, SlotId, UploadPermit), Pause> {
+    fn plan_batch(&self, writer: &LogWriter, log: &Log) -> Result<(PlannedCommit, UploadPermit), Pause> {
         let (store, destination) = (&writer.store, Destination::MainBucket);
         let slowdown_factor = self.lanes.lock().get_slowdown_factor();
         let conditions = Conditions {
@@ -90,6 +110,7 @@ impl MainBucket {
             (now, controller.get_new_byte_limit())
         };
         let (mut queue, mut lanes) = (log.queue.lock(), self.lanes.lock());
+        lanes.retain_large_records(|sequence| queue.is_pending(sequence));
         if !lanes.has_free_lane(false) {
             return Err(Pause::WaitForWork(None));
         }
@@ -97,13 +118,23 @@ impl MainBucket {
         let mut records = queue.list_new_records(Route { destination, is_large: false }, small_bytes);
         records.extend(queue.list_new_records(Route { destination, is_large: true }, large_bytes));
         records.extend(queue.iter_sent_records());
-        match self.controller.lock().plan_commit(&records) {
+        let plan = {
+            let mut controller = self.controller.lock();
+            match (controller.plan_commit(&records), self.is_commit_requested.swap(false, Relaxed)) {
+                (Plan::WaitUntil(_) | Plan::Idle, true) if controller.get_idle_time() >= EMPTY_COMMIT_INTERVAL => {
+                    controller.plan_empty_commit()
+                }
+                (plan, _) => plan,
+            }
+        };
+        match plan {
             Plan::Send(selection) => {
                 let route = Route { destination, is_large: selection.is_large };
                 let batch =
                     queue.take_batch(route, selection.sequences, log.ownership.confirmations.begin_request(), now);
                 let permit = store.uploads().start_commit(batch.get_priority(), batch.byte_count as u64);
-                Ok((batch, lanes.take_slot(), permit))
+                let slot = lanes.take_slot(batch.list_large_sequences());
+                Ok((PlannedCommit { batch, slot, mode_number: log.choose_commit_mode(&lanes) }, permit))
             }
             Plan::WaitUntil(time) if records.len() >= POLLING_MIN_RECORDS => {
                 Err(Pause::Sleep(time.min(now + POLLING_INTERVAL)))
@@ -118,13 +149,13 @@ impl MainBucket {
         self: Arc<Self>,
         writer: Arc<LogWriter>,
         log: Arc<Log>,
-        (mut batch, slot, permit): (Batch, SlotId, UploadPermit),
+        (mut commit, permit): (PlannedCommit, UploadPermit),
         first_sent_at: Duration,
     ) {
-        let (started_at, is_large) = (Instant::now(), batch.route.is_large);
+        let (started_at, is_large) = (Instant::now(), commit.batch.route.is_large);
         // Rule `ValidateMainWrite`: the slot's seal may have been deleted, so the PUT alone proves no ownership.
         let write =
-            async { self.write_slot(&writer, &log, &mut batch, slot, permit).await && log.confirm_ownership().await };
+            async { self.write_slot(&writer, &log, &mut commit, permit).await && log.confirm_ownership().await };
         let is_durable = tokio::select! {
             biased;
             is_durable = write => is_durable,
@@ -133,7 +164,8 @@ impl MainBucket {
         if !is_durable {
             return;
         }
-        log.acknowledge_batch(batch, first_sent_at, |queue, durable_count| {
+        commit.mode_number.inspect(|number| log.record_degraded_commit(*number, first_sent_at));
+        log.acknowledge_batch(commit.batch, first_sent_at, |queue, durable_count| {
             let pending_count = queue.get_pending_count();
             self.controller.lock().record_completion(durable_count, pending_count, started_at, Instant::now());
         });
@@ -143,13 +175,12 @@ impl MainBucket {
         self.dispatch_records();
     }
 
-    /// Returns false if the log is sealed. The lane stays busy until the slot is decided, so it never skips one.
+    /// Returns false if the log is sealed, or the slot is skipped. The controller then sends its records again.
     async fn write_slot(
         &self,
         writer: &LogWriter,
         log: &Log,
-        batch: &mut Batch,
-        slot: SlotId,
+        PlannedCommit { batch, slot, mode_number }: &mut PlannedCommit,
         _permit: UploadPermit,
     ) -> bool {
         writer.counters.commit_count.fetch_add(1, Relaxed);
@@ -157,14 +188,16 @@ impl MainBucket {
         let (entries, records) = (std::mem::take(&mut batch.entries), std::mem::take(&mut batch.records));
         let ends = self.lanes.lock().iter_ends().collect();
         let group_ends = log.fast_tier.as_ref().map(|tier| tier.list_group_ends()).unwrap_or_default();
-        let put =
-            batch.get_priority().scope(writer.slots.create_commit(log.id, slot, entries, records, ends, group_ends));
-        let is_created = log.sealed.run_until_cancelled(put).await == Some(true);
-        if is_created {
-            self.lanes.lock().complete_slot(slot, batch.sequence_end);
-        } else {
-            log.mark_sealed();
+        let mode = CommitMode { is_degraded: mode_number.is_some(), skipped_slot_count: slot.skipped_count };
+        let header = CommitHeader::Records { entries, ends, store_index: None, group_ends, mode };
+        let put = batch.get_priority().scope(writer.slots.create_commit(log.id, slot.id, header, records));
+        match slot.is_skipped.run_until_cancelled(log.sealed.run_until_cancelled(put)).await {
+            Some(Some(true)) => self.lanes.lock().complete_slot(slot.id, batch.sequence_end),
+            Some(_) => {
+                log.mark_sealed();
+                false
+            }
+            None => false,
         }
-        is_created
     }
 }

@@ -4,6 +4,7 @@ mod checkpoint_tables;
 mod committer;
 mod confirmations;
 mod continuity;
+mod degraded;
 mod destination;
 mod durability;
 mod heartbeat;

@@ -66,6 +66,10 @@ impl Ownership {
         self.heartbeats.lock().lease = Lease::Revoked;
     }
 
+    pub fn update_lease(&self, update: impl FnOnce(&mut Lease)) {
+        update(&mut self.heartbeats.lock().lease);
+    }
+
     /// At saturation the reads take each token as it appears, so a commit must be able to overdraw the budget.
     fn charge_commit(&self) {
         let mut budget = self.read_budget.lock();
@@ -109,6 +113,10 @@ impl Log {
     pub(super) fn get_remaining_lease_time(&self) -> Duration {
         let now = self.environment.get_boot_time();
         self.ownership.heartbeats.lock().lease.get_remaining_time(now)
+    }
+
+    pub(super) fn needs_lease_extension(&self) -> bool {
+        self.ownership.heartbeats.lock().lease.needs_extension(self.environment.get_boot_time(), &self.config)
     }
 
     /// Records the durable commit `number`, of which no request was sent before the boot time `first_sent_at`.
@@ -160,7 +168,7 @@ impl Log {
         if !self.slots.get_store().capabilities().swaps_absent_keys || self.has_valid_leases() {
             return false;
         }
-        let end = self.main.lanes.lock().iter_ends().next().unwrap_or(0);
+        let end = self.main.lanes.lock().get_first_lane_slot();
         let is_seal = |slot| self.slots.find_seal(Class::Heartbeat, self.id, SlotId { lane: 0, slot });
         // A commit may be in flight.
         Box::pin(futures::future::join(is_seal(end), is_seal(end + 1))).await != (false, false)

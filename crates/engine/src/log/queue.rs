@@ -89,6 +89,10 @@ impl Batch {
         self.sequences.len()
     }
 
+    pub fn list_large_sequences(&self) -> Vec<Sequence> {
+        if self.route.is_large { self.sequences.clone() } else { Vec::new() }
+    }
+
     pub fn get_priority(&self) -> Priority {
         if self.route.is_large { Priority::LargeCommit } else { Priority::SmallCommit }
     }
@@ -139,6 +143,10 @@ impl LogQueue {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn is_pending(&self, sequence: Sequence) -> bool {
+        self.pending.contains_key(&sequence)
     }
 
     /// `sequence` is that of a pending record.

@@ -116,6 +116,12 @@ pub(crate) fn publish_main_lanes(current: LogDescriptor, floors: Vec<u64>, ends:
     LogDescriptor { floors, ends, ..current }
 }
 
+/// Part of a heartbeat. Rules `StayDegradedWhileSkipping` and `EndModeBeforeHeartbeat`.
+pub(crate) fn publish_mode(current: LogDescriptor, is_degraded: bool) -> LogDescriptor {
+    assert_eq!(current.state, LogState::Active, "only an active log changes is_degraded");
+    LogDescriptor { is_degraded, ..current }
+}
+
 /// Part of a heartbeat. Rule `TruncateOnlyPublishedTables`.
 pub(crate) fn publish_checkpoint_table(current: LogDescriptor, checkpoint_table: Option<u64>) -> LogDescriptor {
     assert_eq!(current.state, LogState::Active, "only an active log changes its checkpoint table");
@@ -182,7 +188,7 @@ pub(crate) fn check_transition(old: &LogDescriptor, new: &LogDescriptor) -> Resu
             check_rule(old.floors.iter().zip(&new.floors).all(|(old, new)| old <= new), "floors never fall")?;
             check_rule(old.ends.iter().zip(&new.ends).all(|(old, new)| old <= new), "ends never fall")?;
             check_rule(new.features.contains(old.features), "features are only added")?;
-            allowed.features = new.features;
+            (allowed.features, allowed.is_degraded) = (new.features, new.is_degraded);
             allowed.floors.clone_from(&new.floors);
             allowed.ends.clone_from(&new.ends);
             allowed.head_generations.clone_from(&new.head_generations);

@@ -2,7 +2,8 @@
 //!
 //! The *heartbeat lease* starts with a swap of the `Active` descriptor, and validates writes to the fast tier. The shorter
 //! *commit lease* also starts with each commit. Reads and writes to the main bucket need both, so a recoverer waits out
-//! either.
+//! either. While heartbeats are late, each commit with `is_degraded` grants an *extension*, which replaces both for reads and
+//! for writes to the main bucket.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::config::EngineConfig;
 
 /// A recoverer waits this much longer than a lease, to allow for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;
+/// An extension lasts this long, but no longer than a heartbeat lease. It is part of format 6.
+const MAX_EXTENSION_DURATION: Duration = Duration::from_millis(2500);
 /// Release 0.4.0 adds this to the `lease_milliseconds` of a log with log stores.
 const LEASE_OFFSET_MILLISECONDS: u64 = 1 << 40;
 
@@ -22,6 +25,7 @@ pub(crate) enum Lease {
     Granted {
         heartbeat_end: Duration,
         commit_end: Duration,
+        extension_end: Duration,
     },
     /// Rules `RevokeAbandonedLease` and `IgnoreAbandonedHeartbeats`: this state is final.
     Revoked,
@@ -29,7 +33,7 @@ pub(crate) enum Lease {
 
 impl Default for Lease {
     fn default() -> Self {
-        Self::Granted { heartbeat_end: Duration::ZERO, commit_end: Duration::ZERO }
+        Self::Granted { heartbeat_end: Duration::ZERO, commit_end: Duration::ZERO, extension_end: Duration::ZERO }
     }
 }
 
@@ -49,6 +53,25 @@ impl Lease {
         }
     }
 
+    /// Records a durable commit with `is_degraded`.
+    pub fn record_extension(&mut self, first_sent_at: Duration, config: &EngineConfig) {
+        if let Self::Granted { extension_end, .. } = self {
+            *extension_end = (*extension_end).max(first_sent_at + get_extension_duration(config));
+        }
+    }
+
+    /// Rule `EndModeBeforeHeartbeat`.
+    pub fn end_extension(&mut self) {
+        if let Self::Granted { extension_end, .. } = self {
+            *extension_end = Duration::ZERO;
+        }
+    }
+
+    /// Returns whether the heartbeat lease is about to end or has ended, while a commit can still extend the lease.
+    pub fn needs_extension(self, now: Duration, config: &EngineConfig) -> bool {
+        !self.is_valid(now + get_extension_duration(config) * 2 / 5) && !self.get_remaining_time(now).is_zero()
+    }
+
     /// Returns whether the heartbeat lease is valid.
     pub fn is_valid(self, now: Duration) -> bool {
         matches!(self, Self::Granted { heartbeat_end, .. } if now < heartbeat_end)
@@ -56,9 +79,20 @@ impl Lease {
 
     /// Returns for how long after `now` no recoverer can have released any of the log's disks.
     pub fn get_remaining_time(self, now: Duration) -> Duration {
-        let Self::Granted { heartbeat_end, commit_end } = self else { return Duration::ZERO };
-        heartbeat_end.min(commit_end).saturating_sub(now)
+        let Self::Granted { heartbeat_end, commit_end, extension_end } = self else { return Duration::ZERO };
+        heartbeat_end.min(commit_end).max(extension_end).saturating_sub(now)
     }
+}
+
+pub(crate) fn get_extension_duration(config: &EngineConfig) -> Duration {
+    config.lease_duration.min(MAX_EXTENSION_DURATION)
+}
+
+/// Returns the time at which every extension has ended that a commit stored before `sealed_at` has granted. Rule
+/// `WaitForLeaseExtension`.
+pub(crate) fn compute_extension_expiry(descriptor: &LogDescriptor, sealed_at: Duration) -> Duration {
+    let duration = Duration::from_millis(descriptor.lease_milliseconds).min(MAX_EXTENSION_DURATION);
+    sealed_at + duration.saturating_mul_f64(LEASE_MARGIN)
 }
 
 /// Returns the time from which a recoverer may release the log's disks. `observed_at` is when it first saw the last

@@ -18,7 +18,9 @@ use std::fmt::Debug;
 
 use wakedisk_store::Environment;
 
-pub(crate) use self::lease::{Lease, compute_lease_expiry, shorten_lease_wait};
+pub(crate) use self::lease::{
+    Lease, compute_extension_expiry, compute_lease_expiry, get_extension_duration, shorten_lease_wait,
+};
 use crate::error::EngineError;
 
 /// The rule or invariant that a transition breaks.

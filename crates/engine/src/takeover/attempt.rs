@@ -5,13 +5,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, join_all, join5, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, join5};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wakedisk_format::{CheckpointTable, DiskKey, LogArchive, LogDescriptor, LogId, RecoveryOutcome};
+use wakedisk_format::{CheckpointTable, DiskKey, LogArchive, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::Class;
 
 use super::archive::ReplayScope;
@@ -22,14 +22,15 @@ use super::progress::skip_damage;
 use super::progress::{Phase, Takeover};
 use super::quorum::{Depth, Quorum, ZonalRecovery};
 use super::replay::{HeadReads, SealedLog, replay_log, wait_for_boot_time};
-use super::seal::{LaneListings, check_ends};
+use super::seal::{LaneListings, check_ends, list_seal_slots};
 use super::selection::DiskSelection;
 use super::servers::{FencedGroups, Wait};
 use super::source::LogSources;
 use super::stalled_reads::StalledReads;
 use super::{Goal, Recoverer};
+use crate::bucket::SlotId;
 use crate::error::{EngineError, Result};
-use crate::protocol::shorten_lease_wait;
+use crate::protocol::{compute_extension_expiry, shorten_lease_wait};
 
 /// Doubles with each attempt, so that a recovery also finishes on slow log stores.
 const FIRST_MARKER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -196,7 +197,7 @@ impl<'a> LogRecovery<'a> {
         tokio::select! {
             biased;
             () = quorum.watch_stores(lease_end, retries.marker_timeout) => {}
-            () = self.watch_seals(sealed.seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
+            () = self.watch_seals(sealed.trailing_seals.clone(), lease_end, sealed.seals_verified.clone()) => {}
             () = stalled_reads.wait_for_stall() => {}
             cause = servers.wait_for_failure() => {
                 self.record_server_failure(&cause, retries).await;
@@ -259,9 +260,9 @@ impl<'a> LogRecovery<'a> {
         Ok(())
     }
 
-    /// Rule `CheckMainSealsAfterLease`: until the boot time `lease_end`, the old host counts a commit that replaces a
+    /// Rules `CheckMainSealsAfterLease` and `CheckTrailingSeals`: until the boot time `lease_end`, the old host counts a commit that replaces a
     /// deleted seal. Returns if one of `seals` is gone after that, and otherwise cancels `verified`.
-    async fn watch_seals(&self, seals: Vec<u64>, lease_end: Duration, verified: CancellationToken) {
+    async fn watch_seals(&self, seals: Vec<SlotId>, lease_end: Duration, verified: CancellationToken) {
         let (recoverer, log_id) = (self.recoverer, self.takeover.log_id);
         wait_for_boot_time(recoverer, lease_end).await;
         let is_salvage = self.takeover.salvaged_disk.is_some();
@@ -283,12 +284,8 @@ impl<'a> LogRecovery<'a> {
         let (log_id, (index, new_disks)) = (takeover.log_id, LogIndex::new(&recoverer.memory, selection));
         let (is_large, index) = (index.is_large.clone(), Mutex::new(index));
         let is_admitted = is_large.cancelled().map(|()| recoverer.try_admit_large_index(takeover));
-        let seal_copy_count = recoverer.choose_seal_copy_count(descriptor);
         let is_salvage = takeover.salvaged_disk.is_some();
-        let lanes =
-            self.early_reads.listings.iter().map(async |listing| {
-                recoverer.seal_lane(takeover, listing.clone().await, &index, seal_copy_count).await
-            });
+        let lanes = recoverer.seal_lanes(takeover, descriptor, &self.early_reads.listings, &index);
         let quorum = async {
             let quorum = zonal.seal_groups(&index).await?;
             let is_fenced = quorum.is_writer_fenced();
@@ -310,10 +307,10 @@ impl<'a> LogRecovery<'a> {
             biased;
             never = read_early_heads(recoverer, takeover, new_disks, &mut early_heads) => never,
             false = is_admitted => return Ok(None),
-            sealed = join5(try_join_all(lanes), quorum, servers, table, archive) => sealed,
+            sealed = join5(lanes, quorum, servers, table, archive) => sealed,
         };
         tracing::debug!(log = %log_id, "sealed and indexed the lanes");
-        let ((quorum, fenced_at), servers, lanes, ()) = (quorum?, servers?, lanes?, archive?);
+        let ((quorum, fenced_at), servers, (lanes, is_degraded), ()) = (quorum?, servers?, lanes?, archive?);
         index.lock().apply_selection();
         if is_large.is_cancelled() && !recoverer.try_admit_large_index(takeover) {
             return Ok(None);
@@ -322,12 +319,20 @@ impl<'a> LogRecovery<'a> {
         // log store may still accept a commit.
         let commit_times = lanes.iter().filter_map(|lane| lane.last_commit_at).chain([servers.fenced_at]);
         let last_commit_at = fenced_at.map(|time| commit_times.fold(time, Duration::max));
-        let lease_end =
+        let mut lease_end =
             last_commit_at.map_or(self.lease_end, |time| shorten_lease_wait(descriptor, self.lease_end, time));
+        if is_degraded && descriptor.state == LogState::Sealing && !recoverer.is_lease_revoked(log_id) {
+            lease_end = lease_end.max(compute_extension_expiry(descriptor, recoverer.environment.get_boot_time()));
+        }
         skip_damage(is_salvage, check_ends(log_id, &lanes, &index.lock().main_ends))?;
         let (seals, seals_verified) = (lanes.iter().map(|lane| lane.slot).collect(), CancellationToken::new());
         let table = Arc::unwrap_or_clone(skip_damage(is_salvage, table)?.unwrap_or_default());
-        Ok(Some((quorum, servers, SealedLog { seals, seals_verified, lease_end, index, table, early_heads, peers })))
+        let trailing_seals = list_seal_slots(lanes.iter().map(|lane| lane.slot..lane.seal_end));
+        Ok(Some((
+            quorum,
+            servers,
+            SealedLog { seals, trailing_seals, seals_verified, lease_end, index, table, early_heads, peers },
+        )))
     }
 }
 

@@ -202,10 +202,19 @@ impl Recoverer {
         let released_heads = outcome.damaged_disks.iter().map(|key| Precondition::require_released_head(key, log_id));
         let preconditions = Vec::from_iter(released_heads.chain([Precondition::require_recovered_log(log_id)]));
         let delete_slots = async {
-            let mut garbage = self.slots.list_slots(class, log_id, usize::MAX).await;
-            garbage.retain(|id| {
-                id.lane == ARCHIVE_LANE || outcome.seals.get(id.lane).is_some_and(|seal| id.slot != *seal)
-            });
+            // Rule `KeepTrailingSeals`. A commit after the first of them has replaced one that was lost.
+            let select_garbage = async |(id, size): (SlotId, u64)| {
+                let is_garbage = match outcome.seals.get(id.lane) {
+                    Some(seal) if id.slot > *seal && size <= MAX_SEAL_SIZE => {
+                        matches!(self.slots.index_slot(class, log_id, id).await, Ok(Some(_)))
+                    }
+                    Some(seal) => id.slot != *seal,
+                    None => id.lane == ARCHIVE_LANE,
+                };
+                is_garbage.then_some(id)
+            };
+            let reads = Vec::from_iter(self.slots.list_slot_sizes(class, log_id).await.into_iter().map(select_garbage));
+            let garbage: Vec<_> = stream::iter(reads).buffered(HEADER_READS_PER_LANE).filter_map(ready).collect().await;
             self.cleaner.delete_in_rounds(class, log_id, &garbage, &preconditions).await;
         };
         futures::join!(delete_slots, self.slots.delete_all_tables(class, log_id, &preconditions));

@@ -2,21 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use wakedisk_format::{DiskKey, DiskName, LogDescriptor, LogId, LogState, RecoveryOutcome};
+use wakedisk_format::{
+    DiskKey, DiskName, Features, LogDescriptor, LogId, LogState, MAX_SKIPPED_SLOT_COUNT, RecoveryOutcome,
+};
 use wakedisk_store::Class;
 
 use super::archive::ReplayScope;
 use super::attempt::{EarlyReads, release_disks};
 use super::progress::{Phase, Takeover};
 use super::replay::wait_for_boot_time;
+use super::seal::list_seal_slots;
 use super::{Goal, Recoverer, TakeoverRequest};
 use crate::bucket::{SlotId, StoredDescriptor, StoredHead};
 use crate::error::{EngineError, Result};
+use crate::protocol::compute_extension_expiry;
 use crate::protocol::descriptor::is_replacement_descriptor;
 use crate::protocol::head::{is_held_by, recover_disk};
 use crate::util::request_scope::{check_request_scope, run_until_request_end};
@@ -31,11 +36,26 @@ pub(super) async fn abandon_disks(
     lease_end: Duration,
 ) -> Result<RecoveryOutcome> {
     let log_id = takeover.log_id;
-    // Rule `CheckMainEnds`: a seal in the place of a lost commit would hide the loss from a repair.
-    let lanes = descriptor.iter_main_lanes().map(|(lane, known_slots)| (lane, known_slots.end));
-    let seals = join_all(lanes.map(|(lane, floor)| recoverer.seal_unreadable_lane(log_id, lane, floor))).await;
-    takeover.set_phase(Phase::WaitingForLease);
-    wait_for_boot_time(recoverer, lease_end).await;
+    // Any commit may have `is_degraded`.
+    let may_be_degraded =
+        descriptor.features.contains(Features::WRITES_FORMAT_6) || is_replacement_descriptor(descriptor);
+    let seal_count = if may_be_degraded { MAX_SKIPPED_SLOT_COUNT + 1 } else { 1 };
+    let seals = loop {
+        // Rule `CheckMainEnds`: a seal in the place of a lost commit would hide the loss from a repair.
+        let seal_lane =
+            |(lane, known): (_, Range<u64>)| recoverer.seal_unreadable_lane(log_id, lane, known.end, seal_count);
+        let seals = join_all(descriptor.iter_main_lanes().map(seal_lane)).await;
+        takeover.set_phase(Phase::WaitingForLease);
+        let extension_end = compute_extension_expiry(descriptor, recoverer.environment.get_boot_time());
+        wait_for_boot_time(recoverer, lease_end).await;
+        if !may_be_degraded || recoverer.is_lease_revoked(log_id) {
+            break seals;
+        }
+        wait_for_boot_time(recoverer, extension_end).await;
+        if recoverer.has_seals(log_id, &list_seal_slots(seals.iter().map(|slot| *slot..slot + seal_count))).await {
+            break seals;
+        }
+    };
     takeover.set_phase(Phase::ListingDisks);
     let damaged_disks = recoverer.find_held_disks(log_id, descriptor).await?;
     Ok(RecoveryOutcome { seals, damaged_disks, ..RecoveryOutcome::default() })
@@ -166,14 +186,18 @@ impl Recoverer {
         keys.into_iter().map(|key| key.name).collect()
     }
 
-    /// Returns the slot of the lane's seal. Reads no commit header.
-    async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64) -> u64 {
+    /// Makes the lane end in at least `seal_count` seals, and returns the slot of the first. Reads no commit header.
+    async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64, seal_count: u64) -> u64 {
         let last_slot = self.slots.list_lane_for_seal(Class::Recovery, log_id, lane, floor).await.pop();
         let mut slot = last_slot.map_or(floor, |(slot, _)| slot);
-        while !self.slots.create_seal(log_id, SlotId { lane, slot }).await {
-            slot += 1;
+        let mut seal_end = slot;
+        while seal_end < slot + seal_count {
+            if !self.slots.create_seal(log_id, SlotId { lane, slot: seal_end }).await {
+                slot = seal_end + 1;
+            }
+            seal_end += 1;
         }
-        // Clean-up keeps one seal, which must be the first. A recoverer of release 0.1.0 may have added another.
+        // Clean-up keeps the seals from this one on, and another recoverer may have put earlier ones.
         while slot > floor
             && matches!(self.slots.index_slot(Class::Recovery, log_id, SlotId { lane, slot: slot - 1 }).await, Ok(None))
         {

@@ -27,9 +27,9 @@ impl Recoverer {
     pub async fn abandon_lost_descriptor(self: &Arc<Self>, log_id: LogId) -> Result<()> {
         // A running host moves its disks to a new log meanwhile, and a corruption of responses may end.
         sleep(EngineConfig::default().failure_timeout).await;
-        let mut floors = vec![0; self.config.lane_count];
+        // A commit in any lane could extend the lease of the log's host.
+        let mut floors = vec![0; LANES_PER_RANGE];
         for id in self.slots.list_slots(Class::Recovery, log_id, LANES_PER_RANGE).await.into_iter().rev() {
-            floors.resize(floors.len().max(id.lane + 1), 0);
             floors[id.lane] = id.slot;
         }
         // The log's host had the default lease, or none, or that of log servers.

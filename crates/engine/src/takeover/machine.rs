@@ -17,7 +17,7 @@ use std::time::Duration;
 use az::SaturatingAs;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogState, RecoveryOutcome};
+use wakedisk_format::{AttachmentId, Claim, LogDescriptor, LogId, LogState, RecoveryOutcome};
 use wakedisk_store::{Class, Direction, SaturatingDuration};
 
 use super::archive::ReplayScope;
@@ -65,8 +65,6 @@ struct Machine<'a> {
     takeover: &'a Takeover,
     goal: Goal,
     evicted_attachment: Option<AttachmentId>,
-    /// This process opened the log, and has revoked its lease.
-    is_own: bool,
 }
 
 /// Returns the `Recovered` descriptor, or `None` if the takeover was cancelled.
@@ -76,7 +74,7 @@ pub(super) async fn run_takeover(
     TakeoverRequest { log_id, goal, observed, evicted_attachment }: TakeoverRequest,
 ) -> Result<Option<LogDescriptor>> {
     let is_own = recoverer.logs.revoke_if_own(log_id);
-    let machine = Machine { recoverer, takeover, goal, evicted_attachment, is_own };
+    let machine = Machine { recoverer, takeover, goal, evicted_attachment };
     let mut state = machine.choose_state(match observed {
         Some(observed) => observed,
         None => recoverer.descriptors.read_descriptor(Class::Recovery, log_id).await?,
@@ -119,6 +117,13 @@ pub(super) async fn run_takeover(
     }
 }
 
+impl Recoverer {
+    /// A takeover of one of this process's own logs begins with the revocation of its lease.
+    pub(super) fn is_lease_revoked(&self, log_id: LogId) -> bool {
+        self.logs.contains(log_id) || self.recoveries.exited_writers.lock().contains(&log_id)
+    }
+}
+
 impl Machine<'_> {
     /// Returns the state in which this host, without a claim, continues from `stored`.
     fn choose_state(&self, stored: StoredDescriptor) -> State {
@@ -149,7 +154,7 @@ impl Machine<'_> {
     }
 
     fn is_lease_revoked(&self) -> bool {
-        self.is_own || self.recoverer.recoveries.exited_writers.lock().contains(&self.takeover.log_id)
+        self.recoverer.is_lease_revoked(self.takeover.log_id)
     }
 
     fn describe_claim(&self) -> Claim {

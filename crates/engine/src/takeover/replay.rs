@@ -60,6 +60,8 @@ struct LoggedDisk {
 pub(super) struct SealedLog {
     /// Of the main bucket's lanes.
     pub seals: Vec<u64>,
+    /// Those, and the seals after them.
+    pub trailing_seals: Vec<SlotId>,
     pub seals_verified: CancellationToken,
     /// The boot time from which the log's host has no lease.
     pub lease_end: Duration,
@@ -76,7 +78,7 @@ pub(super) async fn replay_log(
     descriptor: &LogDescriptor,
     quorum: &Quorum<'_>,
     sources: &Arc<LogSources>,
-    SealedLog { seals, seals_verified, lease_end, index, mut table, mut early_heads, peers }: SealedLog,
+    SealedLog { seals, seals_verified, lease_end, index, mut table, mut early_heads, peers, .. }: SealedLog,
 ) -> Result<RecoveryOutcome> {
     let (log_id, selection) = (takeover.log_id, index.lock().selection.clone());
     table.entries.retain(|entry| selection.lock().select_disk(&entry.disk_key));

@@ -75,7 +75,7 @@ async fn peers_repack_whole_sequences() {
 fn edit_records(cluster: &Cluster, edit: impl Fn(&mut CommitEntry, &mut [u8])) {
     for key in cluster.store.list_keys("").iter().filter(|key| keys::parse_slot_key(key).is_some()) {
         let slot = cluster.store.get_object(key).unwrap();
-        let Ok((CommitHeader::Records { mut entries, ends, store_index, group_ends }, offset)) =
+        let Ok((CommitHeader::Records { mut entries, ends, store_index, group_ends, mode }, offset)) =
             CommitHeader::decode(key, &slot)
         else {
             continue;
@@ -87,7 +87,7 @@ fn edit_records(cluster: &Cluster, edit: impl Fn(&mut CommitEntry, &mut [u8])) {
             edit(entry, record);
         }
         records.truncate(records.len() - CommitHeader::encode_trailer(&slot[..offset]).len());
-        let header = encode_object(key, &CommitHeader::Records { entries, ends, store_index, group_ends });
+        let header = encode_object(key, &CommitHeader::Records { entries, ends, store_index, group_ends, mode });
         let trailer = CommitHeader::encode_trailer(&header);
         cluster.store.set_object(key, Some([&header[..], &records, &trailer].concat().into()));
     }

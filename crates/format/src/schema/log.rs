@@ -2,9 +2,9 @@
 
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
-    Claim, CommitEntry, CommitHeader, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker, HeadGenerations,
-    LaneGroup, LogArchive, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome, ServerGroup,
-    ServerMember,
+    Claim, CommitEntry, CommitHeader, CommitMode, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker,
+    HeadGenerations, LaneGroup, LogArchive, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome,
+    ServerGroup, ServerMember,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -32,6 +32,7 @@ define_message!(LogDescriptor => DescriptorMessage {
     #[prost(uint64, repeated, tag = "32")] ends: Vec<u64>,
     #[prost(bytes = "vec", repeated, tag = "33")] other_evicted_attachments: Vec<IdBytes>,
     #[prost(uint64, repeated, tag = "34")] head_generations: Vec<u64>,
+    #[prost(bool, tag = "870")] is_degraded: bool,
     #[prost(bool, tag = "35")] is_abandoned: bool,
     #[prost(uint64, tag = "41")] features: u64,
     #[prost(message, repeated, tag = "45")] server_groups: Vec<ServerGroupMessage>,
@@ -182,17 +183,23 @@ pub struct CommitHeaderMessage {
     store_index: Option<u32>,
     #[prost(message, repeated, tag = "5")]
     group_ends: Vec<GroupEndsMessage>,
+    #[prost(bool, tag = "6")]
+    is_degraded: bool,
+    #[prost(uint64, tag = "7")]
+    skipped_slot_count: u64,
 }
 
 impl Wire<CommitHeaderMessage> for CommitHeader {
     fn to_wire(&self) -> CommitHeaderMessage {
         match self {
-            Self::Records { entries, ends, store_index, group_ends } => CommitHeaderMessage {
+            Self::Records { entries, ends, store_index, group_ends, mode } => CommitHeaderMessage {
                 entries: entries.to_wire(),
                 is_seal: false,
                 ends: ends.clone(),
                 store_index: store_index.to_wire(),
                 group_ends: group_ends.to_wire(),
+                is_degraded: mode.is_degraded,
+                skipped_slot_count: mode.skipped_slot_count,
             },
             Self::Seal => CommitHeaderMessage { is_seal: true, ..CommitHeaderMessage::default() },
         }
@@ -205,6 +212,7 @@ impl Wire<CommitHeaderMessage> for CommitHeader {
                 ends: message.ends,
                 store_index: convert_field("store_index", message.store_index)?,
                 group_ends: convert_field("group_ends", message.group_ends)?,
+                mode: CommitMode { is_degraded: message.is_degraded, skipped_slot_count: message.skipped_slot_count },
             }),
             (true, 0) => Ok(Self::Seal),
             (true, entry_count) => Err(FormatError::from_cause(format!("a seal has {entry_count} entries"))),

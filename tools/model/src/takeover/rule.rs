@@ -5,7 +5,7 @@
 pub enum Rule {
     /// A flush is acknowledged only when its record and all its ancestors are durable.
     AcknowledgeUnbrokenChain,
-    /// A lane retries a slot whose outcome is unknown, and never skips it.
+    /// A lane retries a slot whose outcome is unknown. It skips one only under the rules of [`crate::degraded_log`].
     RetryUndecidedSlot,
     /// A 412 for a slot counts as success only if the slot holds the writer's own bytes.
     ReadBackSlot,

@@ -84,7 +84,7 @@ pub async fn delay_sweep(world: Arc<World>) {
     let Some(host) = world.choose_host() else { return };
     world.recorder.record_event("fault.delayed_sweep", &host.name);
     let (listings, release) =
-        (Filter { key_kind: Some(KeyKind::Slot), method: Some(Method::List) }, CancellationToken::new());
+        (Filter { key_kind: Some(KeyKind::Slot), method: Some(Method::List), shard: None }, CancellationToken::new());
     let _release_guard = release.clone().drop_guard();
     let action = Action::Inject(Fault::Hold(release.clone()));
     host.log_store_network.apply_rule(&world, listings, action, seal_next_group(&world, &host, release)).await;
@@ -100,7 +100,7 @@ async fn seal_next_group(world: &Arc<World>, host: &Host, release: CancellationT
     };
     host.log_store_network.apply_rule(world, Filter::default(), lose_requests(), has_dropped_group).await;
 
-    let heartbeats = Filter { key_kind: Some(KeyKind::Descriptor), method: Some(Method::Put) };
+    let heartbeats = Filter { key_kind: Some(KeyKind::Descriptor), method: Some(Method::Put), shard: None };
     let action = Action::Inject(Fault::DelayResponse(HEARTBEAT_RESPONSE_DELAY));
     let has_new_group = wait_for_logs(world, host, |logs| logs.iter().any(has_active_group));
     host.network.apply_rule(world, heartbeats, action, has_new_group).await;

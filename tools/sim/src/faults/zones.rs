@@ -85,7 +85,7 @@ pub(super) fn list_descriptors(store: &MemoryStore, prefix: &str) -> Vec<LogDesc
 
 /// Sends some requests from the address of `zone` to the bucket of `other_zone` for a while.
 async fn misroute_requests(world: &World, zone: usize, other_zone: usize) {
-    let slot_puts = Filter { key_kind: Some(KeyKind::Slot), method: Some(Method::Put) };
+    let slot_puts = Filter { key_kind: Some(KeyKind::Slot), method: Some(Method::Put), shard: None };
     let (filter, duration) = (world.random.choose(&[slot_puts, Filter::default()]), draw_fault_duration(&world.random));
     world.recorder.record_event("fault.zone_misrouting", (zone, other_zone, duration));
     let action = Action::Inject(Fault::Misroute(world.zones.0[other_zone].clone()));

@@ -45,6 +45,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "head.run_appended",
     "head.runs_merged",
     "head.reattached",
+    "log.commit_after_skipped_slot",
+    "log.degraded_commit",
     "log.large_record",
     "log.sealed_by_wake",
     "log.truncated",

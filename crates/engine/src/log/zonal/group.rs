@@ -50,7 +50,7 @@ impl Group {
             .map(|offset| (self.last_range_index + offset) % LOG_STORE_COUNT)
             .find(|index| self.lane_ranges[*index].has_free_lane(false))
             .expect("has_free_lane found a free lane");
-        (self.last_range_index, self.lane_ranges[self.last_range_index].take_slot())
+        (self.last_range_index, self.lane_ranges[self.last_range_index].take_slot(Vec::new()).id)
     }
 
     /// Notes that every member has `slot`.

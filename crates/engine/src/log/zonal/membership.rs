@@ -139,8 +139,13 @@ async fn test_writes(writer: &LogWriter, log: &Log, store_index: usize) -> Resul
     let test_write = |slot: SlotId| async move {
         let key = slot.format_key(log_id);
         // With `ends`, it is larger than a seal, so that a sweep finds one that arrives after the log's clean-up.
-        let header =
-            CommitHeader::Records { entries: Vec::new(), ends: vec![0], store_index: None, group_ends: Vec::new() };
+        let header = CommitHeader::Records {
+            entries: Vec::new(),
+            ends: vec![0],
+            store_index: None,
+            group_ends: Vec::new(),
+            mode: Default::default(),
+        };
         let write = log_store.store.create(Class::Control.into(), &key, vec![encode_object(&key, &header)]);
         timeout(FAILURE_TIMEOUT, write).await.map_err(|_| log_store.describe_stall())?;
         match count_errors() - initial_error_count {

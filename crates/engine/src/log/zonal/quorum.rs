@@ -55,6 +55,7 @@ impl QuorumWrite {
             let entries = batch.entries.iter().map(|entry| CommitEntry { is_copy, ..entry.clone() }).collect();
             // Rule `CreateOneKeyInEveryStore`: with equal bodies, the second PUT to one bucket would pass for a retry.
             let header = CommitHeader::Records {
+                mode: Default::default(),
                 entries,
                 ends: ends.clone(),
                 store_index: Some(store_index.strict_as()),

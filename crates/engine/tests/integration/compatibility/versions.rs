@@ -105,7 +105,7 @@ async fn recovers_a_format_1_log_up_to_the_first_of_two_seals() {
     }
     let _host = cluster.start_host().await;
     sleep_seconds(120).await;
-    assert_eq!(cluster.store.list_keys(&keys::format_lane_prefix(log_id, 0)), seal_keys[..1]);
+    assert_eq!(cluster.store.list_keys(&keys::format_lane_prefix(log_id, 0)), seal_keys);
     assert_digests(&cluster, &read_digests(1)).await;
 }
 

@@ -4,12 +4,24 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use wakedisk_format::CommitHeader;
 use wakedisk_test_support::Fault;
 
 use super::script::*;
 use crate::fixture::{Gate, Image, sleep_seconds};
 
-/// Leaves generation 1 in the head, generation 2 in a slot that never lands, and generation 3 in the log. A checkpoint
+/// Such an object has one large record, and no copy of a small one.
+const LARGE_COMMIT: Matcher = |request| SLOT_PUT(request) && request.body_size > 1 << 20;
+
+fn has_record(scenario: &Scenario, generation: u64) -> bool {
+    let store = &scenario.cluster.store;
+    store.list_keys("logs/").iter().any(|key| match CommitHeader::decode(key, &store.get_object(key).unwrap()) {
+        Ok((CommitHeader::Records { entries, .. }, _)) => entries.iter().any(|entry| entry.id.generation == generation),
+        _ => false,
+    })
+}
+
+/// Leaves generation 1 in the head, generation 2 in slots that never land, and generation 3 in the log. A checkpoint
 /// of generation 2 waits at `head_swap`, and no heartbeat lands. Also returns the image of generation 1.
 pub async fn create_broken_chain(head_swap: &Gate) -> (Scenario, Image) {
     let mut scenario = Scenario::start_configured(|config| {
@@ -19,17 +31,15 @@ pub async fn create_broken_chain(head_swap: &Gate) -> (Scenario, Image) {
     scenario.write_and_flush([0]).await;
     assert!(scenario.start_checkpoint().await);
     let (first_image, slot) = (scenario.image.clone(), Gate::default());
-    let steps = [hold_first_key(SLOT_PUT, &slot), hold_after(HEAD_PUT, 0, head_swap), lose_requests(DESCRIPTOR_PUT)];
+    let steps = [hold_after(LARGE_COMMIT, 0, &slot), hold_after(HEAD_PUT, 0, head_swap), lose_requests(DESCRIPTOR_PUT)];
     set_script(&scenario.holder, steps);
-    // This record is too large to be resent in another slot.
     scenario.write_blocks(0..768).await;
     drop(scenario.start_checkpoint());
     slot.wait_until_reached().await;
     head_swap.wait_until_reached().await;
-    let object_count = scenario.cluster.count_objects("logs/");
     scenario.write_blocks([1]).await;
     assert!(!try_flush(&scenario.disk).await, "generation 3 was acknowledged without generation 2");
-    assert_eq!(scenario.cluster.count_objects("logs/"), object_count + 1);
+    assert_eq!([2, 3].map(|generation| has_record(&scenario, generation)), [false, true]);
     (scenario, first_image)
 }
 
@@ -219,9 +229,10 @@ async fn checkpoint_that_reattaches_the_disk_acknowledges_no_later_record_of_the
     })
     .await;
     let (slot, head_swap) = (Gate::default(), Gate::default());
-    let steps = [hold_first_key(SLOT_PUT, &slot), hold_after(HEAD_PUT, 0, &head_swap), lose_requests(DESCRIPTOR_PUT)];
+    let steps =
+        [hold_after(LARGE_COMMIT, 0, &slot), hold_after(HEAD_PUT, 0, &head_swap), lose_requests(DESCRIPTOR_PUT)];
     set_script(&scenario.holder, steps);
-    // Generation 1 is too large to be resent, so only the held checkpoint has it. The record of generation 2 lands.
+    // No commit of generation 1 lands, so only the held checkpoint has it. The record of generation 2 lands.
     for blocks in [0..768, 1..2] {
         scenario.write_blocks(blocks).await;
         assert!(!try_flush(&scenario.disk).await);

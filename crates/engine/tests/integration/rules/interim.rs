@@ -213,6 +213,7 @@ async fn takeover_that_finds_less_than_an_interim_checkpoint_fails_only_that_dis
         let is_kept = |entry: &CommitEntry| (entry.id.disk_id, entry.id.generation) == (scenario.disk.id(), generation);
         if !matches!(header, CommitHeader::Records { entries, .. } if entries.iter().any(is_kept)) {
             let empty_header = CommitHeader::Records {
+                mode: Default::default(),
                 entries: Vec::new(),
                 ends: Vec::new(),
                 store_index: None,

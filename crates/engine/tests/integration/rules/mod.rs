@@ -2,6 +2,7 @@
 //! `tools/model/tests/engine_tests.rs` maps every rule to its test.
 
 mod abandonment;
+mod degraded_log;
 mod detection;
 mod eviction;
 mod flushes;

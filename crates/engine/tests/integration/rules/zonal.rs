@@ -119,7 +119,13 @@ async fn crash_holder(scenario: &Scenario, is_mirrored: bool) -> [Vec<String>; 2
             let (key, ends) = (keys::format_slot_key(log_id, lane, slot), compute_ends(index as u64));
             let header = encode_object(
                 &key,
-                &CommitHeader::Records { entries: entries.clone(), ends, store_index: None, group_ends: Vec::new() },
+                &CommitHeader::Records {
+                    entries: entries.clone(),
+                    ends,
+                    store_index: None,
+                    group_ends: Vec::new(),
+                    mode: Default::default(),
+                },
             );
             zones[zone].set_object(&key, Some([header, records.clone()].concat().into()));
             commit_keys.push(key);

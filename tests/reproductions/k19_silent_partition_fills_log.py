@@ -1,10 +1,10 @@
-"""K19: one silent shard of the store stalls the flushes of a host's disks, although the other shards work.
+"""K19: while one shard of the store is silent, a host cannot truncate its log, and flushes stall once that is full.
 
-Either the shard has the host's log descriptor, or its silence uses up the host's lanes. That takes minutes at the
-default --put-budget, so the second case has a larger one. --control has neither the descriptor nor that budget.
+The shard has the log's descriptor, and some heads and packs. The log holds four times --log-size-target, so the host has
+a small one. With --control it has the default, and no flush stalls.
 """
 
-# requires: seconds=130 cores=2
+# requires: seconds=70 cores=2
 
 import os
 import signal
@@ -43,7 +43,7 @@ def measure_longest_gap(client: NbdClient, start_time: float, end_time: float) -
     return max(later - earlier for earlier, later in pairwise(times))
 
 
-def count_stalled_disks(has_descriptor: bool, host_arguments: list[str]) -> int:
+def count_stalled_disks(host_arguments: list[str]) -> int:
     with ThreadPoolExecutor(DISK_COUNT) as executor, Cluster() as cluster:
         shards = [cluster.start_store(f"shard-{index}") for index in range(SHARD_COUNT)]
         addresses = ",".join(shard.url.removeprefix("http://") for shard in shards)
@@ -54,8 +54,7 @@ def count_stalled_disks(has_descriptor: bool, host_arguments: list[str]) -> int:
             return NbdClient(host, f"disk-{index}")
 
         clients = list(executor.map(open_disk, range(DISK_COUNT)))
-        descriptor_shard = find_descriptor_shard(shards)
-        silent_shard = next(shard for shard in shards if (shard is descriptor_shard) == has_descriptor)
+        silent_shard = find_descriptor_shard(shards)
         start_time = time.monotonic() + 3
         gaps = executor.map(
             lambda client: measure_longest_gap(client, start_time, start_time + SILENCE_SECONDS), clients
@@ -68,12 +67,8 @@ def count_stalled_disks(has_descriptor: bool, host_arguments: list[str]) -> int:
 
 
 def find_bug(is_control: bool) -> tuple[bool, str]:
-    descriptor_count = count_stalled_disks(not is_control, [])
-    lane_count = count_stalled_disks(False, [] if is_control else ["--put-budget=2000"])
-    return descriptor_count + lane_count > 0, (
-        f"of {DISK_COUNT} disks, {descriptor_count} completed no flush for over {MAX_GAP_SECONDS} s in the case of "
-        f"the descriptor, and {lane_count} in that of the lanes"
-    )
+    stalled_count = count_stalled_disks([] if is_control else ["--log-size-target=1M"])
+    return stalled_count > 0, f"of {DISK_COUNT} disks, {stalled_count} completed no flush for over {MAX_GAP_SECONDS} s"
 
 
 run_reproduction(find_bug)
