@@ -39,6 +39,9 @@ pub async fn run_connection(socket: Socket, mut messages: mpsc::UnboundedReceive
             let _ = pending.completion.send(Err(BlockError::Closed(format!("the NBD connection failed: {error}"))));
         }
     }
+    // Dropping the receiver would miss a message that another thread is sending, whose request would then never complete.
+    messages.close();
+    while messages.recv().await.is_some() {}
 }
 
 #[derive(Default)]
