@@ -13,6 +13,9 @@ take a PUT for every read of a head, which read-only credentials cannot send.
 **Fixed: the repeated request.** An edit of a sleeping disk that answers "already exists" or "does not exist" first rewrites the head that it has read, with `If-Match` set to its MD5, and reads it again if that is refused. It costs one PUT for such
 a refusal. `repeated_request_completes_the_partial_swap_that_it_reports` was seen to fail without it. Until some request rewrites or swaps the head, readers still alternate, and no fix for them is possible in a client.
 
-**Workaround.** After a crash of MinIO, heal the bucket (`mc admin heal --recursive`) before repeating the request. That was measured only for the objects of [K335](k335-partial-commit-blocks-takeover.md).
+The copy that fixed [K335](k335-partial-commit-blocks-takeover.md) does not help. It needs a sign of the fault, and here each GET returns a valid head. A listing beside each read would show the sign only when
+it picks the other version, and would cost every request on every store a LIST.
 
-**Test.** `leads/minio_crash_leaves_partial_swap.py`.
+**Workaround.** After a crash of MinIO, heal the bucket (`mc admin heal --recursive`) before repeating the request. That was measured only for new objects.
+
+**Test.** `tests/reproductions/k337_partial_swap_alternates_answers.py`.

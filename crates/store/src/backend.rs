@@ -120,6 +120,11 @@ pub trait Backend: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Copies the object `source_key` to `key` within the store. Success proves nothing: only a GET of `key` does.
+    async fn copy(&self, _source_key: &str, _key: &str) -> Result<(), StoreError> {
+        Err(StoreError::NotFound)
+    }
+
     /// Deletes up to [`MAX_KEYS_PER_REQUEST`] keys. An absent key is no error; on error, any subset was deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
 

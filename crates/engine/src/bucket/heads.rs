@@ -19,7 +19,7 @@ use super::format_gate::{FormatGate, FormatStage};
 use super::gc_queue::GcQueue;
 use super::holder_batcher::EntryWrite;
 use super::index_writer::IndexWriter;
-use super::listing::explain_missing_object;
+use super::listing::repair_missing_object;
 use super::snapshot_pages::{SnapshotPageStore, SnapshotQuery};
 use crate::error::{EngineError, Result};
 use crate::pacing::hedging::{HedgeBudget, MAX_METADATA_COPY_COUNT};
@@ -298,9 +298,11 @@ impl HeadStore {
 
     /// Reads a head that is known to have been created. Heads are never deleted.
     pub async fn read_existing_head(&self, requester: Requester, key: &DiskKey) -> Result<StoredHead> {
-        match self.read_head(requester, key).await? {
-            Some(stored) => Ok(stored),
-            None => Err(explain_missing_object(&self.store, requester, &keys::format_head_key(key), 0).await),
+        loop {
+            match self.read_head(requester, key).await? {
+                Some(stored) => return Ok(stored),
+                None => repair_missing_object(&self.store, requester, &keys::format_head_key(key), 0).await?,
+            }
         }
     }
 

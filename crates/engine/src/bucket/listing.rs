@@ -74,17 +74,26 @@ pub(crate) async fn list_confirmed_page(
         let wrong_key = join_all(checked_keys.map(check_key)).await.into_iter().flatten().next();
         CheckedPage { page, wrong_key }
     };
-    let CheckedPage { page, wrong_key } = read_until_confirmed(list_and_check, |page| page.wrong_key.is_none()).await;
-    wrong_key.map_or(Ok(page), |key| Err(EngineError::Store(EngineError::describe_inconsistency(&key))))
+    loop {
+        let CheckedPage { page, wrong_key } =
+            read_until_confirmed(&list_and_check, |page| page.wrong_key.is_none()).await;
+        let Some(key) = wrong_key else { return Ok(page) };
+        if !Box::pin(store.complete_hidden_version(requester, &key)).await {
+            return Err(EngineError::Store(EngineError::describe_inconsistency(&key)));
+        }
+    }
 }
 
-/// Returns the error for `key`, which is known to have been written, and in which a GET has found nothing from `offset` on.
-pub(super) async fn explain_missing_object(store: &Store, requester: Requester, key: &str, offset: u64) -> EngineError {
+/// `key` is known to have been written, and a GET has found nothing in it from `offset` on. Succeeds if the store had it only
+/// in part, and the read is worth repeating.
+pub(super) async fn repair_missing_object(store: &Store, requester: Requester, key: &str, offset: u64) -> Result<()> {
     let page = store.list_page(requester, key, None, 1).await;
-    if page.objects.iter().any(|object| object.key == key && object.size > offset) {
-        EngineError::Damaged(EngineError::describe_inconsistency(key))
+    if !page.objects.iter().any(|object| object.key == key && object.size > offset) {
+        Err(EngineError::from_missing_object(key))
+    } else if Box::pin(store.complete_hidden_version(requester, key)).await {
+        Ok(())
     } else {
-        EngineError::from_missing_object(key)
+        Err(EngineError::Damaged(EngineError::describe_inconsistency(key)))
     }
 }
 

@@ -14,7 +14,7 @@ use wakedisk_format::{
 use wakedisk_store::{Class, ListedObject, MAX_KEYS_PER_REQUEST, Requester, Store, WriteOutcome};
 
 use super::header_limits::{HeaderLimits, HeaderPermit};
-use super::listing::explain_missing_object;
+use super::listing::repair_missing_object;
 use super::locations::{RecordLocation, SlotId, SourceId, StoredRecord, compute_read_size, get_span, locate_copies};
 use super::{Deleter, Precondition};
 use crate::error::{EngineError, Result};
@@ -335,7 +335,8 @@ impl SlotStore {
                 header.as_ref().is_none_or(|(result, _)| result.as_ref().err().is_none_or(is_longer))
             });
             let Some(header) = header.await else {
-                return Err(explain_missing_object(&self.store, class.into(), key, 0).await);
+                repair_missing_object(&self.store, class.into(), key, 0).await?;
+                continue;
             };
             match header {
                 (Err(FormatError::Truncated { expected, .. }), _) if expected as u64 > read_size => {
@@ -377,8 +378,11 @@ impl SlotStore {
     ) -> Result<Vec<Bytes>> {
         let Some(first) = locations.first() else { return Ok(Vec::new()) };
         let (key, span) = (first.slot.format_key(log_id), get_span(locations.iter().copied()));
-        let Some(bytes) = self.store.get(requester, &key, Some(span.clone())).await.map(|object| object.bytes) else {
-            return Err(explain_missing_object(&self.store, requester, &key, span.start).await);
+        let bytes = loop {
+            match self.store.get(requester, &key, Some(span.clone())).await {
+                Some(object) => break object.bytes,
+                None => repair_missing_object(&self.store, requester, &key, span.start).await?,
+            }
         };
         let slice_record = |location: &RecordLocation| {
             let range = location.get_range();

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use wakedisk_format::{DiskId, DiskKey, DiskState, Head, Parent};
 use wakedisk_store::Requester;
 
-use super::listing::explain_missing_object;
+use super::listing::repair_missing_object;
 use super::{HeadStore, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::pacing::gc_rate::{HEAD_PAGE_COST, RateLimit};
@@ -94,7 +94,7 @@ impl HeadStore {
         match self.resolve_disk(requester, &link.key, link.disk_id).await? {
             ResolvedDisk::Found(stored) => return Ok(Some(*stored)),
             ResolvedDisk::Lost(key) if key == link.key => {
-                return Err(explain_missing_object(&self.store, requester, &Self::format_key(&key), 0).await);
+                repair_missing_object(&self.store, requester, &Self::format_key(&key), 0).await?;
             }
             ResolvedDisk::Lost(_) | ResolvedDisk::Replaced => {}
         }

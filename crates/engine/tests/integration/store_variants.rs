@@ -1,6 +1,6 @@
 //! The engine on stores that limit the writes to each key, or whose listings and reads disagree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -115,6 +115,80 @@ async fn listed_commit_that_reads_lack_is_blamed_on_the_store() {
     assert!(error.is_store_inconsistent(), "error={error}");
     peer.connection.clear_interceptor();
     cluster.assert_content("disk", &image).await;
+}
+
+/// Until their next PUT, only listings, conditions and copies find the objects with `hidden_keys`.
+struct HiddenVersionBackend {
+    connection: Arc<Connection>,
+    hidden_keys: Mutex<BTreeSet<String>>,
+}
+
+#[async_trait]
+impl Backend for HiddenVersionBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, StoreError> {
+        let object = self.connection.get(key, range).await?;
+        if self.hidden_keys.lock().contains(key) { Err(StoreError::NotFound) } else { Ok(object) }
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, mut condition: PutCondition) -> Result<ETag, StoreError> {
+        if self.hidden_keys.lock().contains(key) {
+            let current = self.connection.get(key, None).await?;
+            if condition == PutCondition::Matches(compute_md5_etag(&current.bytes)) {
+                condition = PutCondition::Matches(current.etag);
+            }
+        }
+        self.connection.put(key, body, condition).await.inspect(|_| _ = self.hidden_keys.lock().remove(key))
+    }
+
+    async fn copy(&self, source_key: &str, key: &str) -> Result<(), StoreError> {
+        let body = self.connection.get(source_key, None).await?.bytes;
+        self.connection.put(key, vec![body], PutCondition::None).await.map(drop)
+    }
+
+    async fn list(&self, prefix: &str, start_after: Option<&str>, limit: usize) -> Result<ListPage, StoreError> {
+        self.connection.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.connection.delete(keys).await
+    }
+}
+
+async fn start_host_with_hidden_keys(cluster: &Cluster, keys: Vec<String>) -> Host {
+    let hidden_keys = Mutex::new(BTreeSet::from_iter(keys));
+    let wrap_connection = |connection| Arc::new(HiddenVersionBackend { connection, hidden_keys }) as _;
+    cluster.start_host_with_backend(wrap_connection, |_| {}).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_head_is_completed_by_the_next_request_for_its_name() {
+    for is_creation_repeated in [false, true] {
+        let (cluster, name) = (Cluster::default(), parse_name("disk"));
+        let id = cluster.start_host().await.engine.create_disk(&name, DISK_SIZE).await.unwrap().disk.id;
+        let host = start_host_with_hidden_keys(&cluster, cluster.store.list_keys("heads/")).await;
+        if is_creation_repeated {
+            let creation = tokio::time::timeout(Duration::from_secs(60), host.engine.create_disk(&name, DISK_SIZE));
+            assert_eq!(creation.await.expect("the creation stalled").unwrap().disk.id, id);
+        }
+        host.wake_disk("disk").await;
+        assert_eq!(host.engine.get_disk_info(&name).await.unwrap().id, id);
+        assert_eq!(cluster.count_objects("probes/"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_commit_is_completed_by_the_takeover() {
+    let (cluster, mut image) = (Cluster::default(), Image::default());
+    let holder = cluster.start_host().await;
+    let disk = holder.create_awake_disk("disk").await;
+    image.write_blocks(&disk, 0..4).await;
+    disk.flush().await.unwrap();
+    holder.process.crash();
+    let mut commit_keys = cluster.store.list_keys("logs/");
+    commit_keys.retain(|key| wakedisk_format::keys::parse_slot_key(key).is_some());
+    let (peer, name) = (start_host_with_hidden_keys(&cluster, commit_keys).await, parse_name("disk"));
+    let wake = tokio::time::timeout(Duration::from_secs(60), peer.engine.wake_disk(&name, WakeMode::Force));
+    image.assert_equal(&wake.await.expect("the takeover stalled").unwrap()).await;
 }
 
 /// Has MD5s as ETags. Until the next PUT of the key of `old_version`, every other GET of it returns that version.

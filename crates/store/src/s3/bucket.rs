@@ -1,4 +1,4 @@
-//! The four requests of the S3 API that wakedisk sends. Each has the proofs that its response must give.
+//! The requests of the S3 API that wakedisk sends. Each has the proofs that its response must give.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,8 +16,8 @@ use tokio::sync::Semaphore;
 
 use super::http_client::MAX_DOCUMENT_SIZE;
 use super::responses::{
-    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, compute_checksum, is_wrong_checksum_refused, require_proof,
-    verify_deletion, verify_get, verify_listing, verify_put,
+    CHECKSUM_HEADER, ListQuery, Listing, Proofs, Response, classify_failure, compute_checksum,
+    is_wrong_checksum_refused, require_proof, verify_deletion, verify_get, verify_listing, verify_put,
 };
 use super::signing::BucketClient;
 use crate::backend::UNCONFIRMED_WRITE_DEFECT;
@@ -188,6 +188,16 @@ impl Bucket {
             if self.has_write_proofs.load(Relaxed) { "does not prove its write" } else { UNCONFIRMED_WRITE_DEFECT };
         require_proof(&response, stored_etag.is_some(), defect)?;
         Ok(stored_etag.unwrap_or(etag))
+    }
+
+    /// See [`crate::Backend::copy`]. `source_path` is `/BUCKET/KEY`.
+    pub async fn copy_object(&self, source_path: &str, key: &str) -> Result<(), StoreError> {
+        let request = self.build_request(Method::PUT, Some(key), &[]).header("content-length", 0);
+        let request = self.put_headers.iter().fold(request, |request, (name, value)| request.header(name, value));
+        let request =
+            request.header("x-amz-copy-source", utf8_percent_encode(source_path, PATH_CHARACTERS).to_string());
+        let response = self.send_request(request, HttpRequestBody::empty(), MAX_DOCUMENT_SIZE).await?;
+        if response.status().is_success() { Ok(()) } else { Err(classify_failure(&response)) }
     }
 
     pub async fn list_objects(&self, query: &ListQuery, proofs: Proofs) -> Result<Listing, StoreError> {
