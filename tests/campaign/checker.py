@@ -756,12 +756,7 @@ class Checker:
                 fault["host"] == event["host"]
                 and fault["start"] < event["end"] < fault["end"] + 16
                 and fault["kind"] not in HARMLESS_FAULTS
-                # Peers of 0.4.0 take over a host that answers them but cannot reach the store.
-                and (
-                    fault["kind"] not in HOST_STORE_FAULTS
-                    or fault.get("is_partitioned")
-                    or self.configuration.get("upgrade")
-                )
+                and (fault["kind"] not in HOST_STORE_FAULTS or fault.get("is_partitioned"))
                 for fault in self.by_type["fault"]
             ):
                 self.add_violation("takeover_without_cause", json.dumps(event))
@@ -1159,10 +1154,10 @@ class Checker:
             self.counts[f"finalize beside {len(event['old_hosts'])} old hosts: {event['outcome']}"] += 1
             if event["outcome"] == "ok" and event["old_hosts"]:
                 self.add_violation("finalized_beside_old_release", json.dumps(event))
-        for event in self.by_type["old_release_request"]:
-            self.counts[f"old release after finalize, {event['request']}: {event['outcome']}"] += 1
-            if event["outcome"] == "ok":
-                self.add_violation("old_release_changed_disk", json.dumps(event))
+        for event in self.by_type["old_release_start"]:
+            self.counts["old_release_starts"] += 1
+            if event["exit_status"] != 1 or event["was_ready"] or not event["names_format"]:
+                self.add_violation("old_release_not_refused", json.dumps(event))
 
     def check_backups(self):
         """Each restore point must equal its source snapshot, and have the writes that completed before its `backup run`."""
@@ -1279,13 +1274,10 @@ class Checker:
         """Returns the documented cause for which no process may resume session's guest at time, or None."""
         if self.is_journal_lost(session, time):
             return "lost_journal"
-        for event in self.by_type["drain"] + self.by_type["fault"]:
-            if event["host"] == session.host and event["start"] < time and event["end"] > session.wake["start"]:
-                if event["type"] == "drain" and may_end_attachment(event, session):
-                    return "drain"
-                # 0.4.0 has no write journals.
-                if event.get("kind") == "kill_in_restart" and self.configuration.get("upgrade"):
-                    return event["kind"]
+        for event in self.by_type["drain"]:
+            is_concurrent = event["start"] < time and event["end"] > session.wake["start"]
+            if event["host"] == session.host and is_concurrent and may_end_attachment(event, session):
+                return "drain"
         return self.explain_failure(session, time, False)
 
     def measure_stalls(self):

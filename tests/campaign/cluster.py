@@ -257,7 +257,6 @@ class Host(Process):
             "AWS_ACCESS_KEY_ID": access_key,
             "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
             "WAKEDISK_LOG_FORMAT": "json",
-            # A variable, because a successor keeps the flags of a release that lacks this setting.
             "WAKEDISK_LOG_RETENTION": "5s",
             "RUST_LOG": os.environ.get("RUST_LOG", "info"),
         }
@@ -285,10 +284,7 @@ class Host(Process):
         self.is_old_release = self.starts_old_release
         binary = os.path.abspath(os.environ["WAKEDISK_OLD_BINARY"]) if self.is_old_release else self.base_arguments[0]
         self.arguments = [binary, *self.base_arguments[1:], *self.cluster.common_flags, *self.log_flags]
-        if not self.is_old_release:
-            self.arguments += ["--token-file", str(self.cluster.write_token_file(self.name, self.token))]
-        self.environment.pop("WAKEDISK_TOKEN", None)
-        self.environment |= {"WAKEDISK_TOKEN": self.token} if self.is_old_release else {}
+        self.arguments += ["--token-file", str(self.cluster.write_token_file(self.name, self.token))]
         super().start()
         self.children[self.child.pid] = self.child
 

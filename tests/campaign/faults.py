@@ -72,7 +72,9 @@ NEGATIVE_CONTROLS = (
     "journals_rolled_back",
 )
 MAX_FAULTED_HOSTS = 3
-OLD_VERSION = "0.4.0"
+OLD_VERSION = "0.5.0"
+# Part of the error of the previous release on a finalized bucket.
+FORMAT_REFUSAL = "version 6"
 
 
 class FaultInjector:
@@ -143,7 +145,7 @@ class FaultInjector:
 
     async def kill_host(self, kind, host, generator, downtime, keeps_journals=False):
         """Destroys the machine of host, or with keeps_journals kills only its daemon. Starts it after downtime."""
-        start, keeps_journals = get_time(), keeps_journals and not host.is_old_release
+        start = get_time()
         if keeps_journals:
             host.kill()
             for session in self.list_sessions(host):
@@ -305,41 +307,32 @@ class FaultInjector:
         return outcome
 
     async def probe_old_release(self) -> None:
-        """Starts a host of the previous release on the finalized bucket, and sends it destructive requests for every disk."""
-        host = Host(
-            self.cluster,
-            "late-old-host",
-            f"s3://{BUCKET}/cluster",
-            ["--cache-size", "16M", "--gc-interval", "1s", "--gc-grace-period", "1s"],
-            TOKEN,
-        )
+        """Starts a host of the previous release on the finalized bucket, which it must refuse."""
+        host = Host(self.cluster, "late-old-host", f"s3://{BUCKET}/cluster", ["--cache-size", "16M"], TOKEN)
         host.starts_old_release = True
-        await host.relay.start()
         try:
-            await self.start_host(host)
-            for method, suffix, body in (
-                ("POST", "/wake", {"force": True}),
-                ("POST", "/sleep?discard_unflushed=true", None),
-                ("DELETE", "?purge=true", None),
-            ):
-                names = [client.disk.name for client in self.clients]
-                for name, (outcome, response) in zip(
-                    names,
-                    await asyncio.gather(*(host.call_api(method, f"/v1/disks/{name}{suffix}", body) for name in names)),
-                ):
-                    self.history.record(
-                        "old_release_request", name=name, request=f"{method} {suffix}", outcome=outcome, body=response
-                    )
-            await self.cluster.run_cli(host, "gc")
-            host.send_signal(signal.SIGTERM)
-            await host.wait_for_exit(30)
+            # A fault of the store can end a start for another cause.
+            for _ in range(10):
+                host.start()
+                deadline = get_time() + 60
+                while host.child.poll() is None and get_time() < deadline:
+                    await asyncio.sleep(0.1)
+                log_text = host.log_path.read_text()
+                if host.child.poll() is None or FORMAT_REFUSAL in log_text:
+                    break
+            self.history.record(
+                "old_release_start",
+                exit_status=host.child.poll(),
+                was_ready="host is ready" in log_text,
+                names_format=FORMAT_REFUSAL in log_text,
+            )
         finally:
             host.kill()
 
     async def upgrade_in_place(self, host: Host, generator: random.Random, variant: str) -> None:
         """Runs `wakedisk upgrade`, and applies the fault that variant names while the disks move."""
         start, old, log_offset = get_time(), host.child, host.log_path.stat().st_size
-        earlier_log_ids, has_journals = sorted(self.cluster.listed_log_ids), not host.is_old_release
+        earlier_log_ids = sorted(self.cluster.listed_log_ids)
         command = await asyncio.create_subprocess_exec(
             self.cluster.binary,
             "upgrade",
@@ -417,7 +410,7 @@ class FaultInjector:
             host.kill()
         await self.start_host(host)
         is_disconnecting = variant.startswith(("kill", "terminate"))
-        fields = {"keeps_journals": True} if is_disconnecting and has_journals else {}
+        fields = {"keeps_journals": True} if is_disconnecting else {}
         self.record_fault(f"upgrade_{variant}", host, start, is_disconnecting=is_disconnecting, **fields)
 
     async def interrupt_restart(self, host: Host, generator: random.Random) -> None:

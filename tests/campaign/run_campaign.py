@@ -448,8 +448,8 @@ def main():
     parser.add_argument("--latency", help="dev-store's latency, such as 1ms..20ms (default: the standard profile)")
     parser.add_argument("--output-directory", help="default: results/STORE-PROFILE-SEED")
     arguments = parser.parse_args()
-    if arguments.log_server_share and (arguments.log_store_share or arguments.upgrade):
-        parser.error("--log-server-share excludes --log-store-share and --upgrade")
+    if arguments.log_server_share and arguments.log_store_share:
+        parser.error("--log-server-share excludes --log-store-share")
     if arguments.tenants and (arguments.upgrade or arguments.backup or arguments.store != "dev-store"):
         parser.error("--tenants excludes --upgrade, --backup and --store minio")
     arguments.output_directory = (

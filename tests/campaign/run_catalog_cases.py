@@ -176,7 +176,7 @@ async def kill_host_after_deletions(cluster: Cluster, has_trigger: bool) -> Any:
 
 
 async def finalize_many_disks(cluster: Cluster, has_trigger: bool) -> Any:
-    """A `finalize` that divides its scan, and is interrupted, indexes every disk of the previous release."""
+    """After a `finalize` that divides its scan, and is interrupted, listings have every disk of the previous release."""
     await cluster.control_store("PUT", "settings", {"latency": "0", "write_rate": 0, "read_rate": 0})
     names = [f"{stem}{index}{suffix}" for stem in ("vm", "A.") for index in range(1000) for suffix in ("", "-1", ".z")]
     permits = asyncio.Semaphore(16)
@@ -200,8 +200,7 @@ async def finalize_many_disks(cluster: Cluster, has_trigger: bool) -> Any:
     first, second = cluster.hosts
     if has_trigger:
         task = asyncio.create_task(cluster.run_cli(first, "finalize", timeout=API_TIMEOUT))
-        while not await list_disk_objects(cluster, ("live/",)):
-            await asyncio.sleep(0.05)
+        await asyncio.sleep(0.5)
         first.destroy()
         assert (await task)[0] != "ok", "the first finalize ended before its host was killed"
     outcome, report = await cluster.run_cli(second, "finalize", timeout=5 * API_TIMEOUT)
@@ -217,7 +216,7 @@ async def finalize_many_disks(cluster: Cluster, has_trigger: bool) -> Any:
 
 
 async def finalize_without_old_hosts(cluster: Cluster, has_trigger: bool) -> Any:
-    """`list --host` and `drain` find the disks of a crashed and a stopped host of the previous release."""
+    """`finalize` waits for the guests of a crashed and a stopped host of the previous release, which `drain` finds."""
     crashed, stopped = cluster.hosts
     survivor = await cluster.add_host("survivor", ["--cache-size", "96M"])
     for host in (crashed, stopped):
@@ -227,9 +226,8 @@ async def finalize_without_old_hosts(cluster: Cluster, has_trigger: bool) -> Any
     stopped.child.terminate()
     await stopped.wait_for_exit(60)
     await kill_holder(crashed, survivor, f"{crashed.name}-idle")
-    if has_trigger:
-        outcome, report = await cluster.run_cli(survivor, "finalize", timeout=API_TIMEOUT)
-        assert outcome == "ok", f"finalize: {report}"
+    if has_trigger and (await cluster.run_cli(survivor, "finalize", timeout=API_TIMEOUT))[0] == "ok":
+        return "finalize succeeded beside waiting guests of the previous release"
     listings = [await list_disks(survivor, f"disks?host={host.name}") for host in (crashed, stopped)]
     results = [{disk["name"] for disk in disks} for disks in listings]
     for host in (crashed, stopped):
@@ -238,6 +236,8 @@ async def finalize_without_old_hosts(cluster: Cluster, has_trigger: bool) -> Any
         await wait_for_http(host.port, "/healthz")
         report = await require_success(host, "POST", f"hosts/{host.name}/drain?discard_unflushed=true")
         results.append(set(report["slept_disks"]))
+    outcome, report = await cluster.run_cli(survivor, "finalize", timeout=API_TIMEOUT)
+    assert outcome == "ok", f"finalize: {report}"
     expected = [{f"{host.name}-written", f"{host.name}-idle"} for host in (crashed, stopped)] * 2
     return results if results != expected else None
 

@@ -131,7 +131,7 @@ class Client:
     async def create_fork(self, source_path: str, content: Content, allowed_outcome: str = "") -> None:
         name = self.choose_free_name()
         wakes = [{}, {"wake": {}}, {"wake": {"on": "auto"}}]
-        body = {"name": name} | ({} if self.run.cluster.has_old_release() else self.generator.choice(wakes))
+        body = {"name": name} | self.generator.choice(wakes)
         response = await self.send_request("POST", f"{source_path}/forks", body, "held_elsewhere", allowed_outcome)
         if response := response or await self.send_request("GET", f"disks/{name}", allowed_outcome="not_found"):
             self.disks[name] = Disk(response["id"], content)
@@ -219,7 +219,7 @@ class Client:
         for name, disk in self.deleted_disks:
             if disk.id not in retained_ids and get_time() < disk.deleted_at + RETENTION:
                 self.run.report_violation(f"list-deleted omits {name} with id={disk.id}")
-        if not host.is_old_release and (missing := set(self.disks) - await list_names(host)):
+        if missing := set(self.disks) - await list_names(host):
             self.run.report_violation(f"list-names omits {missing}")
 
     async def run_operations(self, end_time: float) -> None:

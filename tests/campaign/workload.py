@@ -680,7 +680,7 @@ class DiskClient:
             choice = generator.random()
             if choice < 0.55:
                 probe = self.send_probe("status", disk, "GET", "")
-            elif choice < 0.58 and not self.cluster.has_old_release():
+            elif choice < 0.58:
                 method, suffix, body = generator.choice(
                     [
                         ("POST", "/wake", {"force": True}),
@@ -689,7 +689,7 @@ class DiskClient:
                     ]
                 )
                 probe = self.send_probe("unguarded_request", disk, method, suffix, body, preconditions={})
-            elif choice < 0.64 and len(disk.sleep_versions) > 1 and not self.cluster.has_old_release():
+            elif choice < 0.64 and len(disk.sleep_versions) > 1:
                 method, suffix, body = generator.choice(
                     [("POST", "/wake", {"force": True}), ("DELETE", "?purge=true", None)]
                 )
@@ -806,7 +806,7 @@ class DiskClient:
         """Returns the fork, or None if the deletion of the snapshot won the race."""
         fork = self.allocate_disk(snapshot[1])
         path = f"/v1/disks/{parent.name}/snapshots/s{snapshot[0]}/forks"
-        has_wake = not self.cluster.has_old_release() and self.generator.random() < 0.5
+        has_wake = self.generator.random() < 0.5
         request = {"name": fork.name} | ({"wake": {}} if has_wake else {})
         outcome, body, _, start = await self.repeat_request("fork", fork, "POST", path, request, ["not_found"])
         if outcome != "ok":
@@ -874,15 +874,12 @@ class DiskClient:
 
     async def wake_disk(self, disk, is_forced, excluded_host=None):
         protocol = {}
-        if (
-            self.session_class is Session
-            and not self.cluster.has_old_release()
-            and self.generator.random() < self.cluster.file_share
-        ):
+        if self.session_class is Session and self.generator.random() < self.cluster.file_share:
             protocol = {"protocol": "file", "write_cache": self.index % 4 == 0, "mappable": self.index % 4 == 2}
 
         async def send_wake(host, attempt_index):
             body = {"force": is_forced or attempt_index > 12, **protocol}
+            # The previous release refuses this field.
             if attempt_index > 0 and self.unflushed_refusal_count > 0 and not self.cluster.has_old_release():
                 body["discard_unflushed"] = True
             if self.generator.random() < 0.25:
