@@ -60,10 +60,11 @@ again, so it also has the sleep's pack. That is no evidence: in the second histo
 | Truncation leaves a marker, or keeps each lane's last slot | A new key is not in the copy's listing, an existing one can be read first, and a later commit displaces the last slot |
 | Slots are deleted later | A copy can take longer than any delay |
 | Slots are replaced by empty objects instead of deleted | The bucket gains a key for each commit, for ever |
+| A takeover refuses a log that was written under another `store` URL | A valid copy of a crashed cluster has such a log too, and a copy that is restored at the original URL has none. It could only ask for consent, which the takeover of any such disk already needs |
 | A flush also waits for a write to a key that stays, such as the descriptor | This would work. It doubles the latency of each flush, and serializes a host's commits on one key |
 
 **Tests.** The `backup` model, the engine's tests in `rules/recovery/backups.rs` and `rules/interim.rs`, and in `leads/` the scripts
 `backup_by_keys_loses_earlier_flushes.py`, `backup_loses_interim_checkpoints.py` and `backup_after_upgrade_loses_earlier_flushes.py`.
 
-**Closed in 0.5.0** by a [supported backup](../backup.md). Copies of a running cluster became unsupported, and the scripts of the remaining
-cases were removed with that.
+**Open.** Release 0.5.0 added a [supported backup](../backup.md), and declared copies of a running cluster unsupported, which is no fix. `tests/reproductions/k80_raw_copy_lacks_flushes.py` shows the undetectable case.
+In such a copy, every disk that was awake when its head was copied is listed as `interrupted`, unless its client had flushed and disconnected, and a plain wake refuses it.

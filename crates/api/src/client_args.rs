@@ -32,7 +32,7 @@ pub struct ClientArgs {
     /// PEM certificates to trust for https, instead of the system's
     #[arg(long, env = "WAKEDISK_TLS_CA", value_name = "FILE", global = true)]
     pub tls_ca: Option<PathBuf>,
-    /// How long to wait for one response [default: 90s]
+    /// How long to wait for one response [default: 90s, and 160s for accept-checkpoint and abandon-log]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, global = true)]
     pub timeout: Option<Duration>,
 }

@@ -16,7 +16,7 @@ mod signals;
 mod sockets;
 mod transfers;
 
-pub use api::routes::{AUDIT_TARGET, build_router};
+pub use api::routes::{AUDIT_TARGET, IS_AUDIT_LOG_FULL, MAX_LEASE_WAIT, build_router};
 pub use auth::tokens::{AcceptedTokens, TokenEntry, TokenTable, convert_token_file};
 pub use config::{DaemonConfig, DaemonDependencies};
 pub use daemon::Daemon;

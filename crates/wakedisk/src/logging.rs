@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
-use wakedisk_host::AUDIT_TARGET;
+use tracing_subscriber::fmt::MakeWriter;
+use wakedisk_host::{AUDIT_TARGET, IS_AUDIT_LOG_FULL};
 
-use crate::log_queue::LogQueue;
+use crate::log_queue::{LogQueue, QueueWriter};
 
 /// How long an exit waits for a blocked standard error.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,6 +20,20 @@ static QUEUE: LazyLock<Arc<LogQueue>> = LazyLock::new(|| {
         tracing::warn!(dropped_count, "dropped log messages while standard error was blocked or failing");
     })
 });
+
+struct QueueWriters;
+
+impl MakeWriter<'_> for QueueWriters {
+    type Writer = QueueWriter<'static>;
+
+    fn make_writer(&self) -> Self::Writer {
+        QueueWriter { queue: &QUEUE, is_audit_line: false }
+    }
+
+    fn make_writer_for(&self, metadata: &tracing::Metadata<'_>) -> Self::Writer {
+        QueueWriter { queue: &QUEUE, is_audit_line: metadata.target() == AUDIT_TARGET }
+    }
+}
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -41,7 +56,10 @@ pub fn initialize_logging(args: &LoggingArgs) {
         true => filter,
         false => filter.add_directive(format!("{AUDIT_TARGET}=info").parse().expect("the directive is valid")),
     };
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(QUEUE.clone());
+    IS_AUDIT_LOG_FULL.get_or_init(|| || QUEUE.is_audit_log_full());
+    // A first message may find no thread available for the queue.
+    LazyLock::force(&QUEUE);
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(QueueWriters);
     match args.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
@@ -50,7 +68,7 @@ pub fn initialize_logging(args: &LoggingArgs) {
 
 /// Writes `text` and a newline to standard error, in order with the log. Unlike `eprintln!`, never blocks or panics.
 pub fn print_message(text: &str) {
-    QUEUE.push_message(format!("{text}\n").as_bytes());
+    QUEUE.push_message(format!("{text}\n").as_bytes(), false);
 }
 
 pub fn flush_log() {

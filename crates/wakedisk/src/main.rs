@@ -181,12 +181,22 @@ fn raise_open_file_limit() {
     }
 }
 
+/// The memory of any command can have tokens, credentials and guests' data. Unlike a limit of 0, this also binds a
+/// `core_pattern` that names a program, and unlike `PR_SET_DUMPABLE` it leaves `/proc/PID/fd` readable.
+fn exclude_memory_from_core_dumps() {
+    // The file is absent if the kernel writes no dumps.
+    if let Err(error) = std::fs::write("/proc/self/coredump_filter", "0") {
+        tracing::debug!(%error, "cannot write /proc/self/coredump_filter");
+    }
+}
+
 fn main() -> ExitCode {
     // SAFETY: no other thread has been started.
     unsafe { environment::trim_variables() };
     let cli = Cli::try_parse().unwrap_or_else(|error| environment::add_variable_name(error).exit());
     logging::initialize_logging(&cli.logging);
     logging::abort_on_panic();
+    exclude_memory_from_core_dumps();
     raise_open_file_limit();
     wakedisk_dev_store::reserve_descriptor_table();
     let runtime = match cli.command {
@@ -212,4 +222,16 @@ fn main() -> ExitCode {
 #[test]
 fn command_line_definition_is_consistent() {
     Cli::command().debug_assert();
+}
+
+#[test]
+fn lost_log_commands_outwait_the_lease_of_log_servers() {
+    let get_timeout = |args: &[&str]| match Cli::parse_from([&["wakedisk"], args].concat()).command {
+        Command::AcceptCheckpoint(command) => command.get_timeout().as_secs(),
+        Command::AbandonLog(command) => command.get_timeout().as_secs(),
+        _ => unreachable!("args={args:?}"),
+    };
+    assert_eq!(get_timeout(&["accept-checkpoint", "disk", "--discard-flushes"]), 160);
+    assert_eq!(get_timeout(&["abandon-log", "host"]), 160);
+    assert_eq!(get_timeout(&["abandon-log", "host", "--timeout=5s"]), 5);
 }

@@ -70,6 +70,8 @@ impl Recoverer {
                 self.start_preload(class, &stored.head, manifest);
             }
         };
+        // The takeover of a log that was abandoned meanwhile reports its stall until it next reads the descriptor.
+        let is_recovered = observed.as_ref().is_some_and(StoredDescriptor::is_recovered);
         let mut request = TakeoverRequest { log_id, goal: Goal::Recover, observed, evicted_attachment };
         loop {
             let (goal, takeover) = (request.goal, self.start_takeover(request));
@@ -79,6 +81,7 @@ impl Recoverer {
                 // A wake that was in flight on the log's host can make a released head name the log again.
                 if released.head.swap_count > stored.head.swap_count { released } else { pending().await }
             };
+            let fails_on_stall = policy != DamagePolicy::Fail && !(is_recovered && goal == Goal::Recover);
             let result = tokio::select! {
                 biased;
                 released = wait_for_release => return Ok(Release::HeadChanged(released.into())),
@@ -86,7 +89,7 @@ impl Recoverer {
                 Some(proposal) = OptionFuture::from(guard.as_ref().map(|guard| guard.wait_for_proposal(stored))) => {
                     return Ok(Release::Proposed(proposal.into(), guard.expect("only a guard receives a proposal")));
                 }
-                cause = takeover.wait_for_stall(), if policy != DamagePolicy::Fail => Err(cause),
+                cause = takeover.wait_for_stall(), if fails_on_stall => Err(cause),
                 // The caller holds the disk's locks. The takeover has its own task, and continues.
                 () = wait_for_request_end() => return Err(EngineError::Expired),
                 current = self.poll_head(stored, log_id) => return Ok(Release::HeadChanged(current.into())),

@@ -1,9 +1,14 @@
 //! Names, tombstones, foreign keys, and discarding the content of damaged disks.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use wakedisk_block::BlockDevice;
-use wakedisk_engine::{EngineError, WakeMode};
+use wakedisk_engine::{DiskFilter, EngineError, WakeMode};
 use wakedisk_format::{DiskKey, Head, keys};
-use wakedisk_test_support::Method;
+use wakedisk_test_support::{Fault, Method};
 
 use crate::fixture::{Cluster, DISK_SIZE, Image, parse_name, sleep_seconds};
 use crate::rules::script::create_unfinalized_cluster;
@@ -139,4 +144,28 @@ async fn forks_restores_and_deletes_disks_with_damaged_records_and_then_frees_th
     host.collect_garbage().await;
     cluster.assert_content("restored", &image).await;
     cluster.assert_content("fork", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_the_requests_of_a_page_whose_filter_matches_no_disk() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    for index in 0..3100 {
+        host.engine.create_disk(&parse_name(&format!("disk-{index:04}")), DISK_SIZE).await.unwrap();
+    }
+    // A page starts no second batch after 300 ms.
+    for (delay_milliseconds, max_batch_count) in [(0, 2), (300, 1)] {
+        let (host, head_keys) = (cluster.start_host().await, Arc::new(Mutex::new(Vec::new())));
+        let shared = head_keys.clone();
+        host.connection.set_interceptor(move |request| {
+            let is_head_read = request.method == Method::Get && request.key.starts_with("heads/");
+            shared.lock().extend(is_head_read.then(|| request.key.to_owned()));
+            is_head_read.then(|| Fault::DelayRequest(Duration::from_millis(delay_milliseconds)))
+        });
+        let filter = DiskFilter { predicate: Some(&|_| false), ..Default::default() };
+        let page = host.engine.catalog.find_disks(filter, None, 1000).await.unwrap();
+        assert!(page.disks.is_empty() && page.next_after.is_some());
+        let head_count = BTreeSet::from_iter(head_keys.lock().iter()).len();
+        assert!((1000..=max_batch_count * 1000).contains(&head_count), "head_count={head_count}");
+    }
 }

@@ -1,5 +1,7 @@
 //! Forks and their pins.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -7,7 +9,7 @@ use tokio::time::Instant;
 use wakedisk_engine::EngineError;
 use wakedisk_test_support::Method;
 
-use crate::fixture::{Cluster, Gate, parse_name};
+use crate::fixture::{Cluster, Gate, Image, parse_name};
 use crate::rules::script::{HEAD_PUT, hold_after, set_script};
 
 #[tokio::test(start_paused = true)]
@@ -123,4 +125,31 @@ async fn reservation_at_the_key_of_a_lost_tombstone_hides_no_disk() {
     });
     assert!(matches!(result, Err(EngineError::AlreadyExists(_))), "result={result:?}");
     assert_eq!(cluster.count_objects("pins/"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_of_a_snapshot_and_a_fork_do_not_depend_on_the_size_of_the_disk() {
+    let mut request_counts = Vec::new();
+    for (size, block_count) in [(1 << 20, 1), (4 << 40, 20_000)] {
+        let cluster = Cluster::default();
+        let (host, name) = (cluster.start_host().await, parse_name("disk"));
+        host.engine.create_disk(&name, size).await.unwrap();
+        let stride = size / 4096 / block_count;
+        host.update_disk("disk", &Image::default(), (0..block_count).map(|index| index * stride)).await;
+        let other = cluster.start_host().await;
+        let (request_count, prefetch_gate) = (Arc::new(AtomicUsize::new(0)), Gate::default());
+        let shared = request_count.clone();
+        other.connection.set_interceptor(move |request| {
+            // A fork starts to prefetch its index, and must not wait for that.
+            let is_prefetch = request.method == Method::Get && request.key.starts_with("packs/");
+            // Heartbeats and the watch of the other host depend on the time.
+            let is_periodic = ["logs/", "hosts/", "cluster/"].iter().any(|prefix| request.key.starts_with(prefix));
+            shared.fetch_add(usize::from(!is_prefetch && !is_periodic), Relaxed);
+            is_prefetch.then(|| prefetch_gate.hold_request())
+        });
+        other.create_snapshot("disk", "v1").await;
+        tokio::time::timeout(Duration::from_secs(1), other.create_fork("fork", "disk", "v1")).await.unwrap();
+        request_counts.push(request_count.load(Relaxed));
+    }
+    assert_eq!(request_counts[0], request_counts[1]);
 }

@@ -204,3 +204,21 @@ async fn rewrites_a_large_directory_rarely_and_keeps_its_base() {
     }
     cluster.assert_content("disk", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn purges_a_disk_with_a_damaged_page_or_directory() {
+    for (key_index, content) in (0..3).flat_map(|index| [(index, None), (index, Some("damaged"))]) {
+        let cluster = Cluster::default();
+        let host = start_host(&cluster).await;
+        create_history(&host, 9).await;
+        host.sleep_disk("disk").await;
+        host.collect_garbage().await;
+        let keys = cluster.store.list_keys("snapshots/");
+        cluster.store.set_object(&keys[key_index % keys.len()], content.map(Into::into));
+        let other = start_host(&cluster).await;
+        assert!(matches!(other.engine.list_snapshots(&parse_name("disk")).await, Err(EngineError::Damaged(_))));
+        other.delete_disk("disk").await;
+        other.collect_garbage().await;
+        cluster.assert_no_data();
+    }
+}

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use wakedisk_api::{
-    Attachment, Client, CreateRequest, Creation, Disk, DiskPage, DiskState, ForkRequest, IoTotals, LabelUpdate, Labels,
-    Limits, ListQuery, Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth, parse_iops, parse_label,
-    parse_size,
+    ApiError, Attachment, Client, CreateRequest, Creation, Disk, DiskPage, DiskState, ErrorKind, ForkRequest, IoTotals,
+    LabelUpdate, Labels, Limits, ListQuery, Protocol, SleepQuery, WakeRequest, format_size, parse_bandwidth,
+    parse_iops, parse_label, parse_size,
 };
 
 use super::Action;
@@ -29,6 +29,9 @@ pub struct CreateArgs {
     /// Encrypt the disk with this tenant's key [default: that of the --from disk unless it is shared, or none]
     #[arg(long)]
     tenant: Option<String>,
+    /// Also succeed if an earlier command has created this disk, and it has been used since
+    #[arg(long)]
+    if_not_exists: bool,
     /// With --from: also wake the fork, in the same request
     #[arg(long, requires = "from", conflicts_with = "size")]
     wake: bool,
@@ -36,18 +39,42 @@ pub struct CreateArgs {
     wake_flags: WakeFlags,
 }
 
+impl CreateArgs {
+    async fn create_disk(&self, client: &Client) -> Result<Creation, ApiError> {
+        let (labels, tenant) = (self.labels.iter().cloned().collect(), self.tenant.clone());
+        let Some(source) = &self.from else {
+            let size = self.size.expect("clap requires --size or --from");
+            return client.create_disk_with(&self.name, &CreateRequest { size, labels, tenant }).await;
+        };
+        let (disk, snapshot) = source.split_once('@').map_or((&**source, None), |(disk, name)| (disk, Some(name)));
+        let wake = self.wake.then(|| self.wake_flags.to_request());
+        client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels, tenant, wake }).await
+    }
+
+    /// Returns whether an existing disk may have other content than this command would have given it.
+    async fn may_have_other_content(&self, client: &Client, creation: &Creation) -> Result<bool, ApiError> {
+        let Creation { disk, attachment, .. } = creation;
+        // The first wake may be that of this command, or of the one that it repeats.
+        if attachment.as_ref().map_or(disk.epoch > 0, |attachment| attachment.epoch > 1) {
+            return Ok(true);
+        }
+        // An imported disk has data without a wake.
+        Ok(self.from.is_none() && (disk.parent.is_some() || client.get_disk_usage(&disk.name).await?.stored_bytes > 0))
+    }
+}
+
 impl Action for CreateArgs {
     type Output = Creation;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Creation> {
-        let (labels, tenant) = (self.labels.iter().cloned().collect(), self.tenant.clone());
-        let Some(source) = &self.from else {
-            let size = self.size.expect("clap requires --size or --from");
-            return Ok(client.create_disk_with(&self.name, &CreateRequest { size, labels, tenant }).await?);
-        };
-        let (disk, snapshot) = source.split_once('@').map_or((&**source, None), |(disk, name)| (disk, Some(name)));
-        let wake = self.wake.then(|| self.wake_flags.to_request());
-        Ok(client.fork_disk(disk, snapshot, &ForkRequest { name: self.name.clone(), labels, tenant, wake }).await?)
+        let creation = self.create_disk(client).await?;
+        if creation.already_existed && !self.if_not_exists && self.may_have_other_content(client, &creation).await? {
+            let state = if creation.attachment.is_some() { " (it is awake now)" } else { "" };
+            let message =
+                format!("disk {} already exists and has been used{state}: --if-not-exists accepts its data", self.name);
+            return Err(ApiError::new(ErrorKind::AlreadyExists, message).into());
+        }
+        Ok(creation)
     }
 
     fn format_output(&self, Creation { disk, already_existed, attachment }: &Creation) -> String {
@@ -130,6 +157,7 @@ fn format_attachment(attachment: &Attachment) -> String {
     format_fields([
         ("disk", attachment.disk.clone()),
         ("host", attachment.host.clone()),
+        ("attachment", attachment.id.clone()),
         ("epoch", attachment.epoch.to_string()),
         ("generation", attachment.generation.to_string()),
         (if attachment.file_path.is_some() { "file" } else { "socket" }, attachment.socket_path.display().to_string()),
@@ -169,6 +197,9 @@ impl Action for WakeArgs {
 pub struct SleepArgs {
     /// Name of the disk
     name: String,
+    /// End only the attachment with this id, which its wake printed. A disk that was woken again since stays awake
+    #[arg(long, value_name = "ID")]
+    attachment: Option<String>,
     /// If the holder was taken over and cannot re-attach the disk, accept its last flush instead of failing. If the
     /// file is open, make its requests fail
     #[arg(long)]
@@ -179,7 +210,8 @@ impl Action for SleepArgs {
     type Output = Disk;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Disk> {
-        let query = SleepQuery { discard_unflushed: self.discard_unflushed, ..SleepQuery::default() };
+        let (attachment, discard_unflushed) = (self.attachment.clone(), self.discard_unflushed);
+        let query = SleepQuery { attachment, discard_unflushed, ..SleepQuery::default() };
         Ok(client.sleep_attachment(&self.name, &query).await?)
     }
 

@@ -1,6 +1,9 @@
 //! `accept-checkpoint` and `abandon-log`.
 
+use std::time::Duration;
+
 use wakedisk_api::{AbandonmentReport, AcceptCheckpointRequest, CheckpointReport, Client, FlushLoss};
+use wakedisk_host::MAX_LEASE_WAIT;
 
 use super::Action;
 
@@ -15,6 +18,8 @@ pub struct AcceptCheckpointArgs {
 
 impl Action for AcceptCheckpointArgs {
     type Output = CheckpointReport;
+
+    const EXTRA_TIMEOUT: Duration = MAX_LEASE_WAIT;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<CheckpointReport> {
         let request = AcceptCheckpointRequest { discard_flushes: self.discard_flushes };
@@ -46,6 +51,8 @@ pub struct AbandonLogArgs {
 
 impl Action for AbandonLogArgs {
     type Output = AbandonmentReport;
+
+    const EXTRA_TIMEOUT: Duration = MAX_LEASE_WAIT;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<AbandonmentReport> {
         Ok(client.abandon_log(&self.host).await?)

@@ -17,8 +17,10 @@ pub mod transfers;
 pub mod upgrade;
 pub mod usage;
 
+use std::time::Duration;
+
 use serde::Serialize;
-use wakedisk_api::{ApiError, Client, ClientArgs, ErrorKind};
+use wakedisk_api::{ApiError, Client, ClientArgs, ClientOptions, ErrorKind};
 
 use crate::output::print_text;
 
@@ -26,6 +28,9 @@ use crate::output::print_text;
 pub trait Action: clap::Args {
     /// What `--json` prints.
     type Output: Serialize;
+
+    /// How much longer than its `--api-timeout` a host may take. It extends the default of `--timeout`.
+    const EXTRA_TIMEOUT: Duration = Duration::ZERO;
 
     async fn execute(&self, client: &Client) -> anyhow::Result<Self::Output>;
 
@@ -50,8 +55,16 @@ pub struct ClientCommand<A: Action> {
 }
 
 impl<A: Action> ClientCommand<A> {
+    pub fn get_timeout(&self) -> Duration {
+        self.client.timeout.unwrap_or(ClientOptions::default().timeout + A::EXTRA_TIMEOUT)
+    }
+
+    fn create_client(&self) -> Result<Client, ApiError> {
+        Ok(self.client.create_client()?.with_timeout(self.get_timeout()))
+    }
+
     pub async fn run(self) -> anyhow::Result<()> {
-        match async { self.action.execute(&self.client.create_client()?).await }.await {
+        match async { self.action.execute(&self.create_client()?).await }.await {
             Ok(output) => {
                 let text =
                     if self.json { serde_json::to_string_pretty(&output)? } else { self.action.format_output(&output) };

@@ -1,6 +1,6 @@
 //! Conditional wakes, repeated creation, and draining a host that has lost a disk.
 
-use wakedisk_api::{Disk, ErrorKind, WakeRequest};
+use wakedisk_api::{Attachment, Disk, DiskState, ErrorKind, WakeRequest};
 use wakedisk_block::BlockDevice;
 use wakedisk_dev_store::{Fault, FaultKind};
 
@@ -67,6 +67,51 @@ async fn repeated_create_reports_that_the_disk_exists() {
         read_stdout(&mut snapshot);
         assert_fails_with(&mut snapshot, "already exists");
     }
+}
+
+#[tokio::test]
+async fn create_refuses_an_existing_disk_that_may_have_other_content() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let build_command = |text: &str| fixture.build_client_command(0, &Vec::from_iter(text.split(' ')));
+    let image_path = fixture.cluster.directory().join("image");
+    std::fs::write(&image_path, [1; 4096]).unwrap();
+    read_stdout(&mut build_command(&format!("import imported {}", image_path.display())));
+    for text in [
+        "snapshot create imported@v1",
+        "create unused-fork --from imported@v1",
+        "create fork --from imported@v1 --wake",
+        "create fork --from imported@v1 --wake",
+        "sleep fork",
+        "create woken --size 4K",
+        "wake woken",
+    ] {
+        read_stdout(&mut build_command(text));
+    }
+    for text in [
+        "create woken --size 4K",
+        "create imported --size 4K",
+        "create fork --from imported@v1",
+        "create fork --from imported@v1 --wake",
+    ] {
+        assert_fails_with(&mut build_command(text), "has been used");
+        assert!(read_stdout(&mut build_command(&format!("{text} --if-not-exists"))).contains("already exists"));
+    }
+    assert_fails_with(&mut build_command("create unused-fork --size 4K"), "already exists");
+}
+
+#[tokio::test]
+async fn sleep_of_an_earlier_attachment_leaves_the_disk_awake() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let run_client = |args: &[&str]| read_stdout(&mut fixture.build_client_command(0, args));
+    let wake_disk = || serde_json::from_str::<Attachment>(&run_client(&["wake", "disk", "--json"])).unwrap().id;
+    let sleep_disk =
+        |id: &str| serde_json::from_str::<Disk>(&run_client(&["sleep", "disk", "--json", "--attachment", id])).unwrap();
+    run_client(&["create", "disk", "--size", "1G"]);
+    let first_id = wake_disk();
+    assert_eq!(sleep_disk(&first_id).state, DiskState::Asleep);
+    let second_id = wake_disk();
+    assert_eq!(sleep_disk(&first_id).state, DiskState::Awake);
+    assert!(run_client(&["wake", "disk"]).contains(&second_id));
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use az::StrictAs;
+use futures::future::join_all;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
 use wakedisk_api::{Attachment, Client, DiskState, ErrorKind, HostState, Protocol, WakeRequest};
@@ -53,6 +54,55 @@ async fn blocked_or_failing_log_stops_neither_io_nor_shutdown() {
         await_with_timeout("the flush", guest.flush()).await.unwrap();
         assert!(process.terminate(TIMEOUT).await.unwrap().success(), "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn host_with_a_blocked_log_refuses_changes_instead_of_dropping_their_audit_lines() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let (fifo_path, log_path) = (directory.join("fifo"), directory.join("read.log"));
+    rustix::fs::mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+    let mut fifo = fs::File::from(rustix::fs::open(&fifo_path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).unwrap());
+    let mut command = Command::new("sh");
+    fixture.cluster.store_access().configure_command(&mut command);
+    command.args(["-c", r#"exec "$0" host 2>fifo"#, BINARY]).current_dir(directory);
+    command.envs(build_host_command(&fixture, "host").get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let (_process, url) = start_host(command, &directory.join("host.log")).await;
+    let client = Client::new(&url, fixture.cluster.token()).unwrap();
+    client.create_disk("disk", DISK_SIZE).await.unwrap();
+    let guest = connect_client(&client.wake_disk("disk", &WakeRequest::default()).await.unwrap()).await;
+
+    // The line of an invalid name has about 2 KiB, and 20,000 of them far exceed the queue.
+    let name = "\u{1f4be}".repeat(400);
+    let count_handled_requests = async || {
+        let mut handled_count = 0;
+        while handled_count < 100
+            && client.create_disk(&name, DISK_SIZE).await.unwrap_err().kind == ErrorKind::InvalidArgument
+        {
+            handled_count += 1;
+        }
+        handled_count
+    };
+    let handled_count: usize = join_all((0..200).map(|_| count_handled_requests())).await.into_iter().sum();
+    assert_eq!(client.create_disk("refused", DISK_SIZE).await.unwrap_err().kind, ErrorKind::HostUnavailable);
+    guest.write(0, DATA).await.unwrap();
+    await_with_timeout("the flush", guest.flush()).await.unwrap();
+    assert_eq!(client.list_all_disks().await.unwrap().len(), 1);
+
+    let mut log_file = fs::File::create(&log_path).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut fifo, &mut log_file));
+    wait_until("an accepted change", async || client.create_disk("marker", DISK_SIZE).await.is_ok()).await;
+    let read_log = || String::from_utf8_lossy(&fs::read(&log_path).unwrap()).into_owned();
+    let is_marker = |line: &str| line.contains(r#"disk="marker""#) && line.contains(r#"outcome="ok""#);
+    wait_until("the marker's line", async || read_log().lines().any(is_marker)).await;
+    assert_eq!(read_log().matches(r#"outcome="invalid_argument""#).count(), handled_count);
+}
+
+#[tokio::test]
+async fn core_dump_of_a_host_has_none_of_its_memory() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let path = format!("/proc/{}/coredump_filter", fixture.get_host(0).get_process().pid());
+    assert_eq!(fs::read_to_string(path).unwrap(), "00000000\n");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use axum::body::Bytes;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, Uri};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
@@ -21,10 +21,12 @@ use wakedisk_engine::ExportId;
 use super::extract::PathSegments;
 use crate::api::connections::Connection;
 use crate::daemon::Daemon;
-use crate::error::HostResult;
+use crate::error::{HostError, HostResult};
 
 /// The `tracing` target of the lines.
 pub const AUDIT_TARGET: &str = "audit";
+/// Returns whether the output of this process could have no room for the line of a further request.
+pub static IS_AUDIT_LOG_FULL: OnceLock<fn() -> bool> = OnceLock::new();
 /// Each token gets this many lines of refusals at once, and then one in each [`REFUSAL_INTERVAL`]. So do all requests
 /// without a valid token together.
 const REFUSAL_BURST_COUNT: u32 = 1000;
@@ -219,7 +221,12 @@ pub async fn audit_request(
     let peer = request.extensions().get::<Connection>().and_then(Connection::get_peer).map(|peer| peer.to_string());
     let mut audited = AuditedRequest { log, details, peer, method, uri, route, segments, transfer_disk, is_audited };
 
-    let response = next.run(request).await;
+    let response = if is_audited && IS_AUDIT_LOG_FULL.get().is_some_and(|is_full| is_full()) {
+        let message = "this host cannot write its audit log to standard error: send the request to another host";
+        HostError::new(ErrorKind::HostUnavailable, message).into_response()
+    } else {
+        next.run(request).await
+    };
     let error = response.extensions().get::<ApiError>();
     let is_flood = error.is_some_and(|error| audited.record_failure(error));
     if std::mem::take(&mut audited.is_audited) && error.is_none() {

@@ -17,7 +17,7 @@ use crate::daemon::Daemon;
 use crate::error::HostResult;
 
 /// An abandonment waits out the lease of the log, which with log servers exceeds the default API timeout.
-const MAX_LEASE_WAIT: Duration = SERVER_LEASE_DURATION.saturating_add(Duration::from_secs(7));
+pub const MAX_LEASE_WAIT: Duration = SERVER_LEASE_DURATION.saturating_add(Duration::from_secs(7));
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(accept_checkpoint)).routes(routes!(abandon_log))

@@ -38,8 +38,9 @@ use axum::{Extension, Router};
 use utoipa_axum::router::OpenApiRouter;
 use wakedisk_api::ErrorKind;
 
-pub use self::audit::AUDIT_TARGET;
+pub use self::audit::{AUDIT_TARGET, IS_AUDIT_LOG_FULL};
 pub use self::authorization::{check_scope, check_token};
+pub use self::lost_log::MAX_LEASE_WAIT;
 pub use self::request_gate::RequestGate;
 use crate::auth::tokens::AcceptedTokens;
 use crate::daemon::Daemon;

@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{EngineError, RequestScope};
 use wakedisk_log_protocol::Request;
-use wakedisk_test_support::{LogFault, LogServers, TestLogServer};
+use wakedisk_test_support::{Fault, LogFault, LogServers, Method, TestLogServer};
 
 use super::{flush_to_two_servers, set_fault, start_scenario, start_stalled_wake};
 use crate::fixture::{Cluster, Image, parse_name, sleep_seconds};
@@ -202,6 +202,23 @@ async fn abandonment_outwaits_a_holder_whose_servers_it_cannot_reach() {
     scenario.peer.server_connections.set_partitioned(false);
     sleep_seconds(30).await;
     scenario.cluster.assert_content("disk", &scenario.image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_succeeds_as_soon_as_the_log_is_abandoned() {
+    let mut scenario = start_scenario().await;
+    scenario.holder.create_snapshot("disk", "v1").await;
+    let expected = scenario.image.clone();
+    flush_to_two_servers(&mut scenario, [0]).await;
+    scenario.holder.process.crash();
+    scenario.peer.server_connections.set_partitioned(true);
+    // Its takeover reports the stall until it next reads the descriptor.
+    drop(start_stalled_wake(&scenario, "timed out").await);
+    // The abandonment then ends between two of those reads.
+    scenario.peer.inject_fault(Method::List, "held/", 0, Fault::DelayRequest(Duration::from_millis(400)));
+    scenario.peer.engine.abandon_logs("host-0").await.unwrap();
+    scenario.peer.engine.restore_snapshot(&parse_name("disk"), &parse_name("v1")).await.unwrap();
+    scenario.cluster.assert_content("disk", &expected).await;
 }
 
 #[tokio::test(start_paused = true)]
