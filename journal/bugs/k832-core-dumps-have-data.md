@@ -11,4 +11,4 @@
 
 **Cost.** A dump no longer gives a backtrace. The log has that of a panic, with `RUST_BACKTRACE=1`.
 
-**Test.** `core_dump_of_a_host_has_none_of_its_memory`, seen to fail on the earlier binary.
+**Test.** `core_dump_of_a_host_has_none_of_its_memory`, seen to fail on the earlier binary. A real dump of dev-store had 4.8 MiB and a secret of its environment before, and 160 KiB without it after.

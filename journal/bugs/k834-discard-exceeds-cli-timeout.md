@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `lost_log_commands_outwait_the_lease_of_log_servers` checks the default. The tester's case was rerun on real processes.
+**Test.** `lost_log_commands_outwait_the_lease_of_log_servers` checks the default. On real processes, the command failed after 81 s before the fix, and succeeded after 84 s with it.

@@ -8,4 +8,4 @@
 
 **Cost.** Up to one heartbeat interval, instead of the error.
 
-**Test.** `restore_succeeds_as_soon_as_the_log_is_abandoned`, seen to fail without the fix.
+**Test.** `restore_succeeds_as_soon_as_the_log_is_abandoned`. On real processes, the restore failed in 2 of 2 runs before the fix, and not in the one run after it.

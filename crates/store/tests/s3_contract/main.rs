@@ -210,6 +210,13 @@ async fn dev_store_with_shards() {
 async fn minio() {
     let server = Minio::start().await.unwrap();
     check_contract(&server.get_access().endpoint).await;
+
+    // Only MinIO needs copies.
+    let backend = open_probed_backend(&server.get_access().endpoint, "copies & more").await.unwrap();
+    assert!(backend.copy("absent", "copy").await.is_err());
+    backend.put("source", vec!["body".into()], PutCondition::Absent).await.unwrap();
+    backend.copy("source", "copy").await.unwrap();
+    assert_eq!(backend.get("copy", None).await.unwrap().bytes, "body");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -213,7 +213,9 @@ async fn restore_succeeds_as_soon_as_the_log_is_abandoned() {
     scenario.holder.process.crash();
     scenario.peer.server_connections.set_partitioned(true);
     // Its takeover reports the stall until it next reads the descriptor.
-    drop(start_stalled_wake(&scenario, "timed out").await);
+    drop(start_forced_wake(&scenario.peer, "other"));
+    sleep_seconds(30).await;
+    assert!(scenario.peer.engine.get_takeover_stall().is_some());
     // The abandonment then ends between two of those reads.
     scenario.peer.inject_fault(Method::List, "held/", 0, Fault::DelayRequest(Duration::from_millis(400)));
     scenario.peer.engine.abandon_logs("host-0").await.unwrap();
