@@ -62,10 +62,10 @@ def decompress_lz4(data: bytes) -> bytes:
 
 
 def decode_section(data: bytes) -> dict[int, list[Any]] | None:
-    """Returns the message of an uncompressed or LZ4 section of version 2 to 5, and None for any other."""
+    """Returns the message of an uncompressed or LZ4 section of version 2 to 6, and None for any other."""
     version, codec, _, length = struct.unpack_from("<BBII", data)
     stored = data[10 : 10 + length]
-    return decode_message(decompress_lz4(stored) if codec else stored) if 2 <= version <= 5 and codec <= 1 else None
+    return decode_message(decompress_lz4(stored) if codec else stored) if 2 <= version <= 6 and codec <= 1 else None
 
 
 def connect_zone(zone: Zone) -> S3Client:
