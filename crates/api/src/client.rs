@@ -63,6 +63,7 @@ pub struct Client {
     api_url: String,
     timeout: Duration,
     probe_timeout: Option<Duration>,
+    silence_timeout: Duration,
     probe: Arc<SharedProbe>,
     peer_binding: Option<String>,
     /// Sent with every request but a GET.
@@ -144,6 +145,7 @@ impl Client {
             api_url,
             timeout: options.timeout,
             probe_timeout: None,
+            silence_timeout: Duration::ZERO,
             peer_binding: None,
             restrictions: Vec::new(),
             probe: Arc::default(),
@@ -159,6 +161,12 @@ impl Client {
     /// accepts connections, and would otherwise use up the whole timeout.
     pub fn with_probe_timeout(&self, probe_timeout: Duration) -> Self {
         Self { probe_timeout: Some(probe_timeout), ..self.clone() }
+    }
+
+    /// Returns a client that extends its probe timeout until the host has answered none of the clones with a
+    /// `silence_timeout` for that long. Their own requests may be what delays the host.
+    pub fn with_silence_timeout(&self, silence_timeout: Duration) -> Self {
+        Self { silence_timeout, ..self.clone() }
     }
 
     /// Returns a client for one host's calls to another. It sends `binding` as [`FORWARDED_HEADER`], and refuses a
@@ -342,8 +350,11 @@ impl Client {
     async fn execute_with_deadline(&self, mut request: Request) -> Result<Response, ApiError> {
         let (start, timeout) = (Instant::now(), request.timeout().copied().unwrap_or(self.timeout));
         let probe_timeout = self.probe_timeout.unwrap_or(Duration::MAX).min(self.timeout);
-        let probe = tokio::time::timeout(probe_timeout, self.probe.join_or_send(self.read_clock()));
-        let mut host_time = probe.await.map_err(|_| self.describe_timeout(probe_timeout))??;
+        let probe = self.probe.join_or_send(self.read_clock());
+        let probe = self.probe.wait_for_answer(probe, start + probe_timeout, self.silence_timeout);
+        let result = tokio::time::timeout(self.timeout, probe).await.ok().flatten();
+        let mut host_time = result.ok_or_else(|| self.describe_timeout(probe_timeout))??;
+        self.record_answer();
         let mut deadline_count = 0;
         let result = loop {
             let remaining = timeout.saturating_sub(start.elapsed());
@@ -361,6 +372,7 @@ impl Client {
                 break result;
             }
         };
+        result.iter().for_each(|_| self.record_answer());
         let Failure { error, may_still_arrive } = match self.check_response(result).await {
             Ok(response) => return Ok(response),
             Err(failure) => failure,
@@ -370,6 +382,12 @@ impl Client {
             tokio::time::sleep(timeout.saturating_sub(start.elapsed())).await;
         }
         Err(error)
+    }
+
+    fn record_answer(&self) {
+        if !self.silence_timeout.is_zero() {
+            self.probe.record_answer();
+        }
     }
 
     async fn read_clock(&self) -> ProbeResult {

@@ -20,16 +20,41 @@ struct Probe {
     result: OnceCell<ProbeResult>,
 }
 
-/// The newest probe of one host.
+/// The probes of one host.
 #[derive(Debug, Default)]
-pub(crate) struct SharedProbe(Mutex<Weak<Probe>>);
+pub(crate) struct SharedProbe {
+    newest: Mutex<Weak<Probe>>,
+    /// When the host last answered a client with a `silence_timeout`.
+    answered_at: Mutex<Option<Instant>>,
+}
 
 impl SharedProbe {
+    pub fn record_answer(&self) {
+        *self.answered_at.lock().expect("nothing panics under this lock") = Some(Instant::now());
+    }
+
+    /// Returns the result of `probe`, or `None` once `deadline` has passed, and `silence_timeout` since the last answer.
+    pub async fn wait_for_answer<T>(
+        &self,
+        probe: impl Future<Output = T>,
+        mut deadline: Instant,
+        silence_timeout: Duration,
+    ) -> Option<T> {
+        let mut probe = std::pin::pin!(probe);
+        loop {
+            if let Ok(result) = tokio::time::timeout_at(deadline, &mut probe).await {
+                return Some(result);
+            }
+            let answered_at = (*self.answered_at.lock().expect("nothing panics under this lock"))?;
+            deadline = Some(answered_at + silence_timeout).filter(|deadline| *deadline > Instant::now())?;
+        }
+    }
+
     /// Waits for the probe in flight, or else runs `send_probe`. A finished probe is never reused: the host may have
     /// restarted since, and would then ignore the deadline.
     pub async fn join_or_send(&self, send_probe: impl Future<Output = ProbeResult>) -> ProbeResult {
         let probe = {
-            let mut newest = self.0.lock().expect("nothing panics under this lock");
+            let mut newest = self.newest.lock().expect("nothing panics under this lock");
             let is_joinable =
                 |probe: &Arc<Probe>| !probe.result.initialized() && probe.started_at.elapsed() < MAX_JOIN_AGE;
             newest.upgrade().filter(is_joinable).unwrap_or_else(|| {

@@ -26,6 +26,8 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const SCHEME_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a former holder has to show that it can write to the store, for which it may have to open a new log.
 const ATTACHMENT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A holder that has answered about any attachment within this time is busy, not lost.
+const HOLDER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lets the other host's timeout error, which names the cause, arrive before ours.
 const FORWARDING_MARGIN: Duration = Duration::from_secs(5);
@@ -150,8 +152,11 @@ impl PeerClients {
             // An open file must not refuse the sleep. A provisional release only pauses its requests.
             discard_unflushed: expected_version.is_none(),
         };
-        let result =
-            async { self.get_takeover_client(peer)?.sleep_attachment(name.as_str(), &query).await.map(drop) }.await;
+        let send_request = async {
+            let client = self.get_takeover_client(peer)?.with_silence_timeout(HOLDER_SILENCE_TIMEOUT);
+            client.sleep_attachment(name.as_str(), &query).await.map(drop)
+        };
+        let result = send_request.await;
         result.inspect_err(|error| tracing::info!(disk = %name, %error, "the holder did not release the disk"))
     }
 }
@@ -200,7 +205,8 @@ impl Peers for PeerClients {
     ) -> AttachmentState {
         let (id, deadline) = (&attachment_id.to_string(), Instant::now() + ATTACHMENT_PROBE_TIMEOUT);
         let send_probe = |client: Client| async move {
-            client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(answer_timeout).probe_attachment(id).await
+            let client = client.with_timeout(ATTACHMENT_PROBE_TIMEOUT).with_probe_timeout(answer_timeout);
+            client.with_silence_timeout(HOLDER_SILENCE_TIMEOUT).probe_attachment(id).await
         };
         match self.probe_either_scheme(peer, answer_timeout, send_probe).await.map_err(|error| error.kind) {
             Ok(is_uploading) => AttachmentState::Open { is_uploading },

@@ -212,6 +212,22 @@ async fn force_wake(waker: &Host) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn holder_that_has_just_answered_another_forced_wake_has_more_time_for_its_answer() {
+    for (delay_seconds, is_write_kept) in [(0, true), (6, false)] {
+        let [holder, waker] = start_holder_with_write().await;
+        holder.client.create_disk("other", DISK_SIZE).await.unwrap();
+        holder.client.wake_disk("other", &WakeRequest::default()).await.unwrap();
+        waker.client.wake_disk("other", &create_forced_wake(&SleepQuery::default())).await.unwrap();
+        sleep(Duration::from_secs(delay_seconds)).await;
+        // To its peers, a host whose threads are busy with other sleeps looks like this.
+        holder.process.pause();
+        let resume_holder = sleep(Duration::from_secs(2)).map(|()| holder.process.resume());
+        tokio::join!(force_wake(&waker), resume_holder);
+        assert_eq!(read_first_block(&waker).await == DATA, is_write_kept, "delay_seconds={delay_seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn forced_wake_waits_for_as_long_as_the_holder_uploads() {
     let (random, size) = (Random::new(0), 24 << 20);
     let data = Vec::from_iter((0..1 << 17).flat_map(|_| random.draw_u64().to_le_bytes()));
