@@ -213,3 +213,18 @@ with upgrades, and one of those 48,400 failed.
 - The data is too small for readahead and multi-page listings. The access history asked for a rewrite in 2 seeds, so
   guests request rewrites directly.
 - Heads and descriptors are never damaged, and neither are the objects that running hosts use.
+
+## Faults of single objects
+
+Independent tests kept finding losses in this class, which the simulator did not have. One seed of ten now builds a family of forks, snapshots and deleted disks, and about six times gives one object an earlier state in a copy of
+the bucket. After three passes of GC and some purges of other disks, it puts the object back and reads everything.
+
+| Removed check | Failing runs of the phase |
+|---|---|
+| The lifetime on GC's clock (K772) | 111 of 200 |
+| Packs of a later version (K721) | 68 of 200 |
+| The references of a disk (K720, K721) | 11 of 1,000 |
+| The packs of an erased ancestor (K923) | 0 of 1,000. Only an engine test has that case |
+
+It found [K924](bugs/k924-hidden-rolled-back-head-is-compacted.md). Two of its first three kinds of failure were its own: it required the later snapshots of a head whose rollback nothing shows, and it took the random wall clock
+of each simulated process, which differ by days, for a missed expiry. A wall clock that is behind does delay an expiry until the audit.

@@ -15,6 +15,7 @@ mod index_observer;
 mod journals;
 mod layout;
 mod lifecycle;
+mod object_faults;
 mod operations;
 mod oracle;
 mod quota;

@@ -11,7 +11,9 @@ use wakedisk_format::keys;
 use crate::host::Host;
 use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
-use crate::{FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, operations, quota, restore, tenants};
+use crate::{
+    FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, object_faults, operations, quota, restore, tenants,
+};
 
 /// How long each step may take once faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -33,6 +35,7 @@ pub async fn run_simulation(seed: u64) -> Outcome {
         world.recorder.record_failure(format!("the chain of forks did not finish within {PROGRESS_TIMEOUT:?}"));
     }
     restore::run_restores(seed, &world.recorder).await;
+    object_faults::run_object_faults(seed, &world.recorder).await;
     world.recorder.get_outcome()
 }
 

@@ -59,6 +59,22 @@ fn check_owner(newest: Option<StoredHead>) -> Result<Option<StoredHead>> {
 }
 
 impl HeadStore {
+    /// Fails if `stored` is live and current although its name has a later head, which only a rollback leaves.
+    pub async fn check_not_hidden(&self, requester: Requester, stored: &StoredHead) -> Result<()> {
+        let Some(next_key) = get_next_key(&stored.key).filter(|_| stored.head.state == DiskState::Live) else {
+            return Ok(());
+        };
+        let (key, next_key) = (Self::format_key(&stored.key), Self::format_key(&next_key));
+        if self.store.get(requester, &next_key, None).await.is_none()
+            || self.read_existing_head(requester, &stored.key).await?.etag != stored.etag
+        {
+            return Ok(());
+        }
+        Err(EngineError::Damaged(format!(
+            "{key} is live although {next_key} exists: an earlier version of it was restored"
+        )))
+    }
+
     pub async fn read_live_head(&self, requester: Requester, name: &DiskName) -> Result<StoredHead> {
         let stored = self.read_newest_head(requester, name).await?;
         stored.filter(|stored| stored.head.state == DiskState::Live).ok_or_else(|| EngineError::from_missing_disk(name))

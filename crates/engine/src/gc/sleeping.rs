@@ -247,6 +247,8 @@ impl GcContext<'_> {
             } else if self.is_maintenance_deferred {
                 outcome.is_maintenance_due = true;
             } else {
+                self.charge_operations(1).await;
+                self.collector.heads.check_not_hidden(self.get_requester(), stored).await?;
                 outcome.has_unpublished_uploads = true;
                 if self.run_maintenance(stored, &roots, &inventory, plan).await? {
                     outcome.has_unpublished_uploads = false;

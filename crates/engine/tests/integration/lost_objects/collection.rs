@@ -384,6 +384,25 @@ async fn keeps_the_copies_of_inherited_data_while_the_head_of_a_successor_is_rol
 }
 
 #[tokio::test(start_paused = true)]
+async fn does_not_compact_a_live_head_that_a_later_disk_of_its_name_hides() {
+    let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("disk", 64).await;
+    let image = host.update_disk("disk", &image, 0..48).await;
+    let (outdated_head, id) = (cluster.store.get_object(key), read_head(&cluster, key).id);
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    host.create_filled_disk("disk", 1).await;
+    host.engine.shut_down().await.unwrap();
+    let head = cluster.store.get_object(key);
+    cluster.store.set_object(key, outdated_head);
+    let errors = run_passes(&cluster).await.errors;
+    cluster.store.set_object(key, head);
+    cluster.start_host().await.engine.undelete_disk(&name, Some(id), &parse_name("undeleted")).await.unwrap();
+    cluster.assert_content("undeleted", &image).await;
+    assert_eq!(errors.len(), 1, "errors={errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_the_packs_of_an_import_whose_head_is_rolled_back_to_its_reservation() {
     let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
     let host = cluster.start_host().await;
