@@ -1,12 +1,13 @@
-# K353: `--request-deadline` does not apply to a guest that an upgrade has paused
+# K353: `--request-deadline` did not apply to a guest that an upgrade had paused
 
-Open. An independent test of upgrades found it. A store outage began while `wakedisk upgrade` moved disks. With a deadline of 2 s, their
-flushes waited for the whole outage of 22 s, and then succeeded. No data was lost.
+**Found by** an independent test of upgrades. With a deadline of 2 s, flushes waited for a whole outage of 22 s, and then succeeded. No data was lost.
 
-**Cause.** `move_export` stops reading the guest's socket, and then waits for `hand_over_disk` without a
-limit. The deadline starts only when a request has been read.
+**Cause.** A hand-over stops reading the guest's requests, and then waits for the head's swap without a limit. That wait cannot time out, since the swap may still land.
 
-**Lead.** The wait cannot simply time out: the head's swap may still land, so the old process may not resume writing. It would have to read the
-socket and fail each request while it waits, for NBD and vhost-user, and then detach again. That was not attempted.
+**Fix.** Once the pause has lasted one deadline, the old process serves the guest again, with a device that fails each request after the deadline and executes none. After the swap it detaches again.
+No request fails before its deadline, and one of the first interval waits for up to twice that. A received request cannot move to the successor, so it fails even if the store returns meanwhile.
+A mappable file stays paused, since its reads may not fail.
 
-**Test.** `upgrade/upgrade_suspends_request_deadline.py`.
+**Cost.** None without a deadline, or with a shorter pause. Otherwise the hand-over ends up to one deadline later.
+
+**Test.** `request_deadline_applies_to_the_guests_that_an_upgrade_has_paused`. It fails without the fix.

@@ -1,11 +1,13 @@
 """K760: the pages of a vhost-user guest that the daemon writes first are charged to the daemon's cgroup, and outlive it.
 
-The control's VMM touches its memory before it reads into it.
+The VMM populates its memory, and returns it to the host after its first request, as a balloon does. The control's VMM keeps it. With
+`--sparse`, the VMM never populates it, and must be refused.
 """
 
 # requires: seconds=120 memory_gib=4
 
 import re
+import sys
 
 from harness import run_reproduction
 from linux_guest import run_guest_scenario
@@ -35,14 +37,14 @@ static void send_message(uint32_t request, void *payload, uint32_t size, int des
     rights->cmsg_level = SOL_SOCKET, rights->cmsg_type = SCM_RIGHTS, rights->cmsg_len = CMSG_LEN(sizeof(int));
     memcpy(CMSG_DATA(rights), &descriptor, sizeof(int));
   }
-  if (sendmsg(connection, &message, 0) < 0) exit(1);
+  sendmsg(connection, &message, MSG_NOSIGNAL);
 }
-/* Usage: vmm SOCKET MIB_COUNT IS_PREFAULTED. Reads the disk into guest memory, 256 KiB at a time, and then idles. */
+/* Usage: vmm SOCKET MIB_COUNT sparse|balloon|populated. Reads the disk into guest memory, 256 KiB at a time, and then idles. */
 int main(int count, char **arguments) {
   uint64_t request_size = 256 << 10, request_count = atoi(arguments[2]) * 4, size = (request_count + 1) * request_size;
   int memory_file = memfd_create("guest", 0), kick = eventfd(0, 0), call = eventfd(0, 0);
   if (ftruncate(memory_file, size)) return 1;
-  char *memory = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED | (atoi(arguments[3]) ? MAP_POPULATE : 0), memory_file, 0);
+  char *memory = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED | (strcmp(arguments[3], "sparse") ? MAP_POPULATE : 0), memory_file, 0);
   struct sockaddr_un address = {AF_UNIX};
   strcpy(address.sun_path, arguments[1]);
   connection = socket(AF_UNIX, SOCK_STREAM, 0);
@@ -68,6 +70,7 @@ int main(int count, char **arguments) {
     while (used->idx != (uint16_t)(number + 1) && poll(events, 2, -1) > 0 && !events[1].revents)
       if (read(call, &value, 8) != 8) return 1;
     if (events[1].revents || memory[12304]) break;
+    if (number == 0 && !strcmp(arguments[3], "balloon")) madvise(memory + request_size, size - request_size, MADV_REMOVE);
   }
   printf("read_mib=%lu\n", number / 4), fflush(stdout);
   pause();
@@ -101,7 +104,7 @@ start_daemon
 wakedisk create disk --size 4G >/dev/null
 socket=$(wakedisk wake disk --protocol vhost-user-blk --json | sed -n 's/.*"socket_path": "\(.*\)".*/\1/p')
 report_group before
-sh -c "echo \$\$ >/sys/fs/cgroup/vmm/cgroup.procs; exec vmm $socket 1024 $IS_PREFAULTED" >/tmp/vmm.out &
+sh -c "echo \$\$ >/sys/fs/cgroup/vmm/cgroup.procs; exec vmm $socket 1024 $MEMORY_MODE" >/tmp/vmm.out &
 wait_until grep read_mib /tmp/vmm.out
 cat /tmp/vmm.out
 sleep 1
@@ -119,11 +122,12 @@ fi
 
 
 def find_bug(is_control: bool) -> tuple[bool, str]:
-    console = run_guest_scenario(SCENARIO, f"IS_PREFAULTED={int(is_control)}", "3G", {"vmm": VMM_SOURCE})
+    mode = "populated" if is_control else "sparse" if "--sparse" in sys.argv else "balloon"
+    console = run_guest_scenario(SCENARIO, f"MEMORY_MODE={mode}", "3G", {"vmm": VMM_SOURCE})
     shared_mib, kill_count = map(int, re.search(r"after: shmem_mib=(\d+) oom_kills=(\d+)", console).groups())
     return (
         kill_count > 0 or shared_mib > 256,
-        f"the daemon's cgroup has {shared_mib} MiB of shared memory and {kill_count} OOM kills",
+        f"the daemon's cgroup has {shared_mib} MiB of shared memory and {kill_count} OOM kills; {re.findall(r'read_mib=[0-9]+', console)}",
     )
 
 

@@ -87,6 +87,11 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Reports that a client has left, and that its requests have ended. Any request may still follow.
     fn record_disconnection(&self) {}
 
+    /// Reports how many bytes of the memory that the process `vmm_pid` shares have no page yet. An error refuses that memory.
+    fn admit_guest_memory(&self, _vmm_pid: u32, _unallocated_bytes: u64) -> Result<(), String> {
+        Ok(())
+    }
+
     /// While `is_resumable` is false, a crash would lose the guest's protocol state, so no later server may let it continue.
     fn set_crash_resumable(&self, _is_resumable: bool) {}
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
@@ -57,6 +58,18 @@ impl State {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StateFile(SharedFd);
+
+impl From<SharedFd> for StateFile {
+    fn from(descriptor: SharedFd) -> Self {
+        Self(descriptor)
+    }
+}
+
+impl AsFd for StateFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.0.as_fd()
+    }
+}
 
 impl StateFile {
     pub fn create() -> io::Result<Self> {

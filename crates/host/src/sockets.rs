@@ -46,6 +46,18 @@ pub struct ClientState {
     pub is_missing_flushes: bool,
 }
 
+/// What changes during an attachment, and continues in the next process after both a restart and a hand-over. It crosses
+/// releases, so a new field needs `#[serde(default)]`.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ExportState {
+    pub limits: Limits,
+    /// A journal has them only after a suspension, so the totals of an attachment that is resumed after a crash are partial.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub io_totals: Option<IoTotals>,
+    #[serde(default)]
+    pub client: ClientState,
+}
+
 /// The metadata of a write journal: what the next process needs to serve the disk again. It crosses releases, so a new
 /// field needs `#[serde(default)]`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -53,16 +65,12 @@ pub struct ExportDescription {
     pub disk: String,
     #[serde(flatten)]
     pub options: SocketOptions,
-    pub limits: Limits,
+    #[serde(flatten)]
+    pub state: ExportState,
     /// The store that holds the disk.
     pub store: String,
-    /// Set only by a suspension, so the totals of an attachment that is resumed after a crash are partial.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub io_totals: Option<IoTotals>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
-    #[serde(default)]
-    pub client: ClientState,
 }
 
 impl ExportDescription {

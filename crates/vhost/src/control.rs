@@ -35,6 +35,8 @@ pub const SMALL_DEVICE_DESCRIPTOR_COUNT: usize = 5;
 
 pub struct Controller {
     disk: Arc<Disk>,
+    /// 0 for a process outside this PID namespace.
+    vmm_pid: u32,
     spawner: Spawner,
     stop: CancellationToken,
     cancellation: CancellationToken,
@@ -56,12 +58,14 @@ impl Controller {
     /// requests in flight.
     pub fn new(
         disk: Arc<Disk>,
+        vmm_pid: u32,
         stop: CancellationToken,
         cancellation: CancellationToken,
         queue_tasks: TaskTracker,
     ) -> Self {
         Self {
             disk,
+            vmm_pid,
             spawner: Spawner::get_current(),
             stop,
             cancellation,
@@ -103,6 +107,8 @@ impl Controller {
             controller.rings = config.rings;
             controller.inflight = config.inflight.map(InflightRegion::open).transpose()?;
             config.regions.iter().try_for_each(|region| controller.memory.restore_region(region))?;
+            // A connected guest is only counted.
+            drop(controller.admit_memory());
             controller.reserve_descriptors(|count| Ok(DescriptorReservation::reserve_unconditionally(count)))
         })
     }
@@ -111,6 +117,13 @@ impl Controller {
         let event_count = self.rings.values().flat_map(|ring| [&ring.kick, &ring.call]).flatten().count();
         let count = event_count + self.memory.regions().len() + usize::from(self.inflight.is_some());
         self.descriptors.grow_to(count.saturating_sub(SMALL_DEVICE_DESCRIPTOR_COUNT), reserve)
+    }
+
+    fn admit_memory(&self) -> io::Result<()> {
+        self.disk
+            .device
+            .admit_guest_memory(self.vmm_pid, self.memory.count_unallocated_bytes()?)
+            .map_err(io::Error::other)
     }
 
     fn update_ring<T>(&mut self, index: u32, update: impl FnOnce(&mut RingConfig) -> T) -> Result<T> {
@@ -255,7 +268,8 @@ impl VhostUserBackendReqHandlerMut for Controller {
         files.iter().try_for_each(check_memory_file).map_err(Error::ReqHandlerError)?;
         self.update_device(|controller| {
             controller.memory.clear_regions();
-            regions.iter().zip(files).try_for_each(|(region, file)| controller.memory.add_region(region, file))
+            regions.iter().zip(files).try_for_each(|(region, file)| controller.memory.add_region(region, file))?;
+            controller.admit_memory()
         })?;
         Ok(None)
     }
@@ -271,7 +285,10 @@ impl VhostUserBackendReqHandlerMut for Controller {
         _postcopy_listening: Option<bool>,
     ) -> Result<Option<VhostUserMemoryRegionBase>> {
         check_memory_file(&file).map_err(Error::ReqHandlerError)?;
-        self.update_device(|controller| controller.memory.add_region(region, file)).map(|()| None)
+        self.update_device(|controller| {
+            controller.memory.add_region(region, file).and_then(|()| controller.admit_memory())
+        })
+        .map(|()| None)
     }
 
     fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {

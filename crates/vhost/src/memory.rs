@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
@@ -39,6 +40,20 @@ impl MemoryTable {
 
     pub fn regions(&self) -> &[Region] {
         &self.regions
+    }
+
+    /// Returns the size of the holes in the regions' files. Huge pages do not count towards a cgroup's memory.
+    pub fn count_unallocated_bytes(&self) -> io::Result<u64> {
+        let mut sizes = BTreeMap::new();
+        for Region { file, size, .. } in &self.regions {
+            let metadata = file.0.metadata()?;
+            if rustix::fs::fstatfs(&file.0)?.f_type == libc::TMPFS_MAGIC {
+                let hole_size = metadata.len().saturating_sub(metadata.blocks() * 512);
+                let total: &mut u64 = sizes.entry((metadata.dev(), metadata.ino())).or_default();
+                *total = (*total + size).min(hole_size);
+            }
+        }
+        Ok(sizes.values().sum())
     }
 
     pub fn restore_region(&mut self, region: &Region) -> io::Result<()> {

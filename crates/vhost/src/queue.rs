@@ -3,6 +3,9 @@
 //! A queue starts with the requests that its inflight region lists, and continues after them and those in the used ring.
 //! It always drains before it stops, so only a crash or a memory fault leaves such requests. If the VMM keeps no region,
 //! its guest cannot continue after either while the used ring has a gap: see [`UntrackedGap`].
+//!
+//! A request above `MAX_PAYLOAD_SIZE` runs in parts, and stays in the available ring until its last part starts. A stop thus
+//! waits for only one part, and the next server repeats the request from its beginning.
 
 use std::fs::File;
 use std::future::poll_fn;
@@ -21,6 +24,7 @@ use tokio::io::unix::AsyncFd;
 use tokio_util::sync::CancellationToken;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestMemoryMmap;
+use wakedisk_block::MAX_PAYLOAD_SIZE;
 use wakedisk_export::{InFlightRequests, MAX_INLINE_SIZE, MemoryBudget, spawn_task};
 
 use crate::descriptors::Notifier;
@@ -60,7 +64,19 @@ struct Completion {
     head_index: u16,
     request: Request,
     reserved_bytes: usize,
+    is_last_part: bool,
     result: Result<Bytes, Failure>,
+}
+
+/// The progress of the next request in the available ring.
+#[derive(Clone, Copy)]
+struct Progress {
+    completed_length: Result<usize, Failure>,
+    is_part_running: bool,
+}
+
+impl Progress {
+    const UNSTARTED: Self = Self { completed_length: Ok(0), is_part_running: false };
 }
 
 struct Worker {
@@ -69,6 +85,7 @@ struct Worker {
     /// The requests that an earlier server took and did not complete, until all have started.
     recovered: Option<RecoveredRing>,
     gap: Option<UntrackedGap>,
+    progress: Progress,
     /// Holds the data of inline requests while the queue is busy.
     buffer: Vec<u8>,
     has_unsignaled_completions: bool,
@@ -96,6 +113,7 @@ pub async fn serve_queue(setup: QueueSetup, stop: CancellationToken) -> u16 {
         in_flight: InFlightRequests::default(),
         recovered: None,
         gap: None,
+        progress: Progress::UNSTARTED,
         buffer: Vec::new(),
         has_unsignaled_completions: false,
         sequence_number: 0,
@@ -229,7 +247,7 @@ impl Worker {
         let (queue, ring_memory) =
             self.recovered.as_mut().map_or((queue, memory), |ring| (&mut ring.queue, &ring.memory));
         // Only a guest that submits a descriptor twice has more requests than this.
-        if self.in_flight.len() >= queue.size().into() {
+        if self.in_flight.len() >= queue.size().into() || self.progress.is_part_running {
             return Ok(PollOutcome::Throttled);
         }
         let Some(chain) = queue.iter(ring_memory).map_err(io::Error::other)?.next() else {
@@ -241,12 +259,15 @@ impl Worker {
         let mut request = Request::from_descriptors(chain, memory)
             .ok_or_else(|| io::Error::other(format!("descriptor chain {head_index} is malformed")))?;
 
-        let result = match request.decode_operation(memory, disk.device.size()) {
+        let part = request.decode_operation(memory, disk.device.size());
+        let part = part.and_then(|operation| request.select_part(operation, self.progress.completed_length?));
+        let is_last_part = part.is_ok_and(|(_, is_last)| is_last);
+        let result = match part.map(|(operation, _)| operation) {
             Err(failure) => Err(failure),
             Ok(operation @ Operation::Read { offset, length: length @ ..=MAX_INLINE_SIZE }) => {
                 self.buffer.resize(length, 0);
                 if !disk.device.try_read(offset, &mut self.buffer) {
-                    return self.start_operation(head_index, request, operation, None);
+                    return self.start_operation(head_index, request, operation, is_last_part, None);
                 }
                 Ok(&self.buffer[..])
             }
@@ -256,13 +277,14 @@ impl Worker {
                 memory_fault.check_accesses()?;
                 if result.is_ok() && !disk.device.try_write(offset, &self.buffer) {
                     let payload = Bytes::copy_from_slice(&self.buffer);
-                    return self.start_operation(head_index, request, operation, Some(payload));
+                    return self.start_operation(head_index, request, operation, is_last_part, Some(payload));
                 }
                 result.map(|()| &[][..])
             }
-            Ok(operation) => return self.start_operation(head_index, request, operation, None),
+            Ok(operation) => return self.start_operation(head_index, request, operation, is_last_part, None),
         };
         let written_length = request.complete(memory, result);
+        self.progress = Progress::UNSTARTED;
         self.add_used(self.sequence_number, head_index, written_length).map(|()| PollOutcome::Advanced)
     }
 
@@ -272,13 +294,19 @@ impl Worker {
         head_index: u16,
         mut request: Request,
         operation: Operation,
+        is_last_part: bool,
         payload: Option<Bytes>,
     ) -> io::Result<PollOutcome> {
         let reserved_bytes = operation.get_payload_length() + request.get_overhead_bytes();
-        if !self.try_reserve(reserved_bytes) {
+        let is_admitted = self.try_reserve(reserved_bytes);
+        if !is_admitted || !is_last_part {
             self.recovered.as_mut().map_or(&mut self.setup.queue, |ring| &mut ring.queue).go_to_previous_position();
+        }
+        if !is_admitted {
             return Ok(PollOutcome::Throttled);
         }
+        self.progress =
+            if is_last_part { Progress::UNSTARTED } else { Progress { is_part_running: true, ..self.progress } };
         let payload = match (payload, operation) {
             (None, Operation::Write { length, .. }) => {
                 let mut data = vec![0; length];
@@ -287,7 +315,7 @@ impl Worker {
             (payload, _) => Ok(payload.unwrap_or_default()),
         };
         let access_result = self.setup.memory_fault.check_accesses().map_err(|_| Failure::Io);
-        if let (Some(table), Ok(())) = (&self.setup.inflight_table, access_result) {
+        if let (Some(table), Ok(()), true) = (&self.setup.inflight_table, access_result, is_last_part) {
             table.record_start(head_index, self.sequence_number);
         }
         let payload = access_result.and(payload);
@@ -299,7 +327,7 @@ impl Worker {
         let execution = execution.map(|result| result.unwrap_or(Err(Failure::Io)));
         let sequence_number = self.sequence_number;
         let create_completion =
-            move |result| Completion { sequence_number, head_index, request, reserved_bytes, result };
+            move |result| Completion { sequence_number, head_index, request, reserved_bytes, is_last_part, result };
         self.in_flight.push(if operation.get_payload_length() <= MAX_INLINE_SIZE {
             execution.map(create_completion).boxed()
         } else {
@@ -320,11 +348,17 @@ impl Worker {
     }
 
     fn finish_request(&mut self, completion: Completion) -> io::Result<()> {
-        let Completion { sequence_number, head_index, request, reserved_bytes, result } = completion;
+        let Completion { sequence_number, head_index, request, reserved_bytes, is_last_part, result } = completion;
         {
             let (budget, used_bytes) = &mut *self.setup.budget.lock();
             *used_bytes -= reserved_bytes;
             budget.set_usage(*used_bytes);
+        }
+        if !is_last_part {
+            let result = result.and_then(|data| request.write_output(&self.setup.memory, &data));
+            let completed_length = result.and(self.progress.completed_length).map(|length| length + MAX_PAYLOAD_SIZE);
+            self.progress = Progress { completed_length, is_part_running: false };
+            return Ok(());
         }
         let written_length = request.complete(&self.setup.memory, result.as_deref().map_err(|&failure| failure));
         self.add_used(sequence_number, head_index, written_length)

@@ -18,6 +18,8 @@ use crate::config::MAX_ZEROED_SECTOR_COUNT;
 
 /// Generous for drivers that ignore `seg_max`. An indirect table could otherwise have 65,535 entries.
 const MAX_DESCRIPTOR_COUNT: usize = 1024;
+/// The used ring has 32 bits for the length of a read and its status.
+const MAX_REQUEST_SIZE: usize = u32::MAX as usize - 1;
 const HEADER_SIZE: usize = 16;
 const RANGE_SIZE: usize = 16;
 
@@ -104,6 +106,15 @@ impl Segments {
         Ok(())
     }
 
+    /// Removes the first `count` bytes.
+    fn skip_bytes(&mut self, mut count: usize) {
+        self.length -= count;
+        for (address, length) in &mut self.ranges {
+            let skipped = count.min(*length);
+            (*address, *length, count) = (*address + skipped as u64, *length - skipped, count - skipped);
+        }
+    }
+
     fn write_all(&self, memory: &GuestMemoryMmap, mut data: &[u8]) -> Result<(), Failure> {
         for &(address, length) in &self.ranges {
             if let Some(part) = data.split_off(..length.min(data.len())).filter(|part| !part.is_empty()) {
@@ -121,6 +132,8 @@ pub struct Request {
     output: Segments,
     status_address: GuestAddress,
     is_mapped: bool,
+    /// The bytes of a read that its earlier parts have written.
+    skipped_output_length: usize,
 }
 
 impl Request {
@@ -145,7 +158,7 @@ impl Request {
         *length -= 1;
         output.length -= 1;
         let status_address = GuestAddress(address.checked_add(*length as u64)?);
-        Some(Self { input, output, status_address, is_mapped })
+        Some(Self { input, output, status_address, is_mapped, skipped_output_length: 0 })
     }
 
     /// The memory that the lists of segments occupy.
@@ -168,10 +181,10 @@ impl Request {
             sector.checked_mul(SECTOR_SIZE).filter(is_valid).ok_or(Failure::Io)
         };
         match (request_type, self.input.length, self.output.length) {
-            (VIRTIO_BLK_T_IN, 0, length @ 1..=MAX_PAYLOAD_SIZE) => {
+            (VIRTIO_BLK_T_IN, 0, length @ 1..=MAX_REQUEST_SIZE) => {
                 Ok(Operation::Read { offset: get_offset(sector, length as u64)?, length })
             }
-            (VIRTIO_BLK_T_OUT, length @ 1..=MAX_PAYLOAD_SIZE, 0) => {
+            (VIRTIO_BLK_T_OUT, length @ 1..=MAX_REQUEST_SIZE, 0) => {
                 Ok(Operation::Write { offset: get_offset(sector, length as u64)?, length })
             }
             (VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT, ..) => Err(Failure::Io),
@@ -197,10 +210,36 @@ impl Request {
         }
     }
 
+    /// Returns the part of `operation` that begins after `completed_length` bytes, and whether it is the last one.
+    pub fn select_part(&mut self, operation: Operation, completed_length: usize) -> Result<(Operation, bool), Failure> {
+        let (Operation::Read { offset, length } | Operation::Write { offset, length }) = operation else {
+            return Ok((operation, true));
+        };
+        // The guest may have changed the request since the previous part.
+        let remaining_length = length.checked_sub(completed_length).filter(|length| *length > 0).ok_or(Failure::Io)?;
+        let (offset, length) = (offset + completed_length as u64, remaining_length.min(MAX_PAYLOAD_SIZE));
+        let (part, segments) = match operation {
+            Operation::Read { .. } => {
+                self.skipped_output_length = completed_length;
+                (Operation::Read { offset, length }, &mut self.output)
+            }
+            _ => (Operation::Write { offset, length }, &mut self.input),
+        };
+        if completed_length > 0 {
+            segments.skip_bytes(completed_length);
+        }
+        Ok((part, length == remaining_length))
+    }
+
+    /// Writes the data of a part to the guest.
+    pub fn write_output(&self, memory: &GuestMemoryMmap, data: &[u8]) -> Result<(), Failure> {
+        self.output.write_all(memory, data)
+    }
+
     /// Writes the data and status to the guest. Returns the number of bytes written.
     pub fn complete(&self, memory: &GuestMemoryMmap, result: Result<&[u8], Failure>) -> u32 {
-        let (status, length) = match result.and_then(|data| self.output.write_all(memory, data).map(|()| data.len())) {
-            Ok(length) => (VIRTIO_BLK_S_OK, length.strict_as::<u32>()),
+        let (status, length) = match result.and_then(|data| self.write_output(memory, data).map(|()| data.len())) {
+            Ok(length) => (VIRTIO_BLK_S_OK, (self.skipped_output_length + length).strict_as::<u32>()),
             Err(failure) => (failure as u32, 0),
         };
         length + u32::from(memory.write_obj(status.strict_as::<u8>(), self.status_address).is_ok())

@@ -165,7 +165,9 @@ async fn serve_connection(
     let socket = unsafe { AsyncFd::register_with_interest(stream.clone(), Interest::READABLE) }?;
     let (stop, cancellation, queue_tasks) =
         (shutdown.token.child_token(), CancellationToken::new(), TaskTracker::new());
-    let controller = Controller::new(export.disk.clone(), stop.clone(), cancellation.clone(), queue_tasks.clone());
+    let vmm_pid = get_peer_pid(&stream);
+    let controller =
+        Controller::new(export.disk.clone(), vmm_pid, stop.clone(), cancellation.clone(), queue_tasks.clone());
     let memory_fault = controller.get_memory_fault();
     let controller = Arc::new(Mutex::new(controller));
     let serve_control = async {
@@ -214,6 +216,15 @@ async fn serve_connection(
     }
     stream.shutdown(std::net::Shutdown::Both)?;
     result.map(|()| None)
+}
+
+/// Returns 0 for a process outside this PID namespace, which the credentials of rustix cannot represent.
+fn get_peer_pid(stream: &UnixStream) -> u32 {
+    let mut credentials = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (pointer, mut length) = ((&raw mut credentials).cast(), size_of::<libc::ucred>().strict_as());
+    // SAFETY: `pointer` has `length` writable bytes. A failure leaves them unchanged.
+    unsafe { libc::getsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, pointer, &raw mut length) };
+    credentials.pid.unsigned_abs()
 }
 
 fn encode_message(request: u32, payload: &[u8]) -> Vec<u8> {

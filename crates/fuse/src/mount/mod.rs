@@ -4,6 +4,7 @@
 //! next server after a stop or a crash. The kernel fails them once the service and the server have both closed it.
 
 mod client;
+mod descriptor_store;
 mod kernel;
 mod service;
 

@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use wakedisk_export::{receive_message, send_message};
 
-use super::{HeldFile, OpenedFile, Reply, Request, kernel};
+use super::{HeldFile, OpenedFile, Reply, Request, descriptor_store, kernel};
 use crate::connection::{Connection, has_ended};
 use crate::state::StateFile;
 
@@ -50,6 +50,25 @@ impl MountService {
             clients: TaskTracker::new(),
             shutdown: CancellationToken::new(),
         })
+    }
+
+    /// Holds the files that systemd has kept of an earlier service. Each waits for a server for `timeout`.
+    ///
+    /// # Safety
+    ///
+    /// A process may call this only once.
+    pub unsafe fn restore_files(self: &Arc<Self>, timeout: Duration) {
+        // SAFETY: the caller guarantees that.
+        let mut stored_files = unsafe { descriptor_store::take_files() };
+        for entry in std::fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+            let (path, watcher) = (entry.path(), CancellationToken::new());
+            let Some(Some(file)) = stored_files.remove(&format_key(&path)) else { continue };
+            let (timeout_seconds, _watcher) = (timeout.as_secs(), watcher.clone().drop_guard());
+            self.files.lock().insert(path.clone(), Entry { file, has_lease: false, timeout_seconds, _watcher });
+            let removal = self.clone().remove_when_abandoned(path, None, watcher, timeout);
+            self.clients.spawn(self.shutdown.clone().run_until_cancelled_owned(removal));
+        }
+        stored_files.keys().for_each(|key| descriptor_store::remove_file(key));
     }
 
     /// Serves the clients of `listener` until it is idle. If this is cancelled, the accepted ones continue.
@@ -92,7 +111,7 @@ impl MountService {
                 send_message(&mut stream, &Request::Hold { name, file, timeout_seconds }).await.ok()
             };
             if pass_file.await.is_none() && self.files.lock().get(&path).is_some_and(|entry| !entry.has_lease) {
-                log_removal(&path, kernel::remove_file(&path));
+                log_removal(&path, remove_mount(&path));
             }
         }
     }
@@ -114,12 +133,21 @@ impl MountService {
                 (name, timeout_seconds)
             }
         };
-        let path = self.directory.join(name);
-        let timeout = Duration::from_secs(timeout_seconds);
-        watcher.run_until_cancelled(self.wait_until_abandoned(&path, stream, &watcher, timeout)).await;
+        let (path, timeout) = (self.directory.join(name), Duration::from_secs(timeout_seconds));
+        self.remove_when_abandoned(path, Some(stream), watcher, timeout).await;
+    }
+
+    async fn remove_when_abandoned(
+        self: Arc<Self>,
+        path: PathBuf,
+        lease: Option<UnixStream>,
+        watcher: CancellationToken,
+        timeout: Duration,
+    ) {
+        watcher.run_until_cancelled(self.wait_until_abandoned(&path, lease, &watcher, timeout)).await;
         let mut files = self.files.lock();
         if !watcher.is_cancelled() {
-            log_removal(&path, kernel::remove_file(&path));
+            log_removal(&path, remove_mount(&path));
             files.remove(&path);
         }
     }
@@ -128,11 +156,13 @@ impl MountService {
     async fn wait_until_abandoned(
         &self,
         path: &Path,
-        mut lease: UnixStream,
+        lease: Option<UnixStream>,
         watcher: &CancellationToken,
         timeout: Duration,
     ) {
-        drop((lease.read_u8().await, lease));
+        if let Some(mut lease) = lease {
+            drop(lease.read_u8().await);
+        }
         let file = self.files.lock().get_mut(path).filter(|_| !watcher.is_cancelled()).map(|entry| {
             entry.has_lease = false;
             entry.file.clone()
@@ -168,8 +198,11 @@ impl MountService {
             Some(file) => file,
             None => {
                 let state = StateFile::create()?;
-                let connection = kernel::remove_file(&path).and_then(|()| kernel::mount_file(&path));
-                HeldFile { connection: connection.with_context(|| format!("cannot mount {}", path.display()))?, state }
+                let connection = remove_mount(&path).and_then(|()| kernel::mount_file(&path));
+                let connection = connection.with_context(|| format!("cannot mount {}", path.display()))?;
+                let file = HeldFile { connection, state };
+                descriptor_store::store_file(&format_key(&path), &file);
+                file
             }
         };
         files.insert(path.clone(), Entry { file: file.clone(), has_lease: true, timeout_seconds, _watcher: watcher });
@@ -180,6 +213,9 @@ impl MountService {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
         let exists = kernel::has_mount_point(&path);
         if exists {
+            if !files.contains_key(&path) {
+                descriptor_store::store_file(&format_key(&path), &file);
+            }
             files.insert(path, Entry { file, has_lease: true, timeout_seconds, _watcher: watcher });
         }
         Ok(exists)
@@ -188,8 +224,17 @@ impl MountService {
     fn remove_file(&self, name: &str) -> anyhow::Result<()> {
         let (path, mut files) = (self.get_path(name)?, self.files.lock());
         files.remove(&path);
-        kernel::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))
+        remove_mount(&path).with_context(|| format!("cannot remove {}", path.display()))
     }
+}
+
+fn format_key(path: &Path) -> String {
+    descriptor_store::format_key(&path.file_name().unwrap_or_default().to_string_lossy())
+}
+
+fn remove_mount(path: &Path) -> anyhow::Result<()> {
+    descriptor_store::remove_file(&format_key(path));
+    kernel::remove_file(path)
 }
 
 fn can_continue(file: &HeldFile) -> bool {

@@ -9,7 +9,7 @@ use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_na
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
+use rustls::server::{ParsedCertificate, ResolvesServerCertUsingSni};
 use rustls::{CertificateError, RootCertStore, ServerConfig};
 use wakedisk_api::{Certificate, trim_setting};
 
@@ -36,7 +36,7 @@ impl FileContent {
 }
 
 /// The contents of `--tls-cert`, `--tls-key` and `--tls-ca` at one time.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct TlsFiles {
     identity: Option<(FileContent, FileContent)>,
     authorities: Option<FileContent>,
@@ -60,6 +60,15 @@ impl TlsFiles {
             identity: read_file(&settings.tls_cert).await.zip(read_file(&settings.tls_key).await),
             authorities: read_file(&settings.tls_ca).await,
         }
+    }
+
+    /// Returns what stands for files that cannot be loaded: every handshake fails, and nothing is served without TLS instead.
+    pub fn create_placeholder(&self) -> anyhow::Result<Tls> {
+        let builder =
+            ServerConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions()?;
+        let config = builder.with_no_client_auth().with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        let server_config = self.identity.is_some().then(|| config.into());
+        Ok(Tls { server_config, authorities: None, roots: None, validity_error: None })
     }
 
     /// Fails unless a host with the same `--tls-ca` would accept the certificate at `api_url`, at some time. A log

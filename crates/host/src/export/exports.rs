@@ -23,12 +23,13 @@ pub use self::waiting_guests::find_guest;
 use crate::cluster::cordon::Cordon;
 use crate::config::DaemonConfig;
 use crate::error::{HostError, HostResult};
+use crate::export::guest_memory::GuestMemoryBudget;
 use crate::export::limiter::Debt;
 use crate::export::metered_device::MeteredDevice;
 use crate::export::rate_quotas::RateQuotas;
 use crate::export::{Export, Phase};
 use crate::metrics::Metrics;
-use crate::sockets::{ClientState, DetachedSocket, ExportDescription, SocketOptions, Sockets};
+use crate::sockets::{DetachedSocket, ExportDescription, ExportState, SocketOptions, Sockets};
 
 /// A check of the socket directory that takes longer than this has failed.
 const SOCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,6 +52,7 @@ pub struct Exports {
     /// Why the latest attempt for each of those was postponed.
     pub postponement_causes: Mutex<BTreeMap<AttachmentId, ApiError>>,
     pub journal_budget: Arc<Budget>,
+    guest_memory: Arc<GuestMemoryBudget>,
     /// One for each disk that is being resumed or adopted.
     pub open_permits: Arc<tokio::sync::Semaphore>,
     pub environment: Arc<dyn Environment>,
@@ -84,9 +86,9 @@ impl State {
 
 /// Why an export is opened.
 pub enum ExportSource {
-    Wake,
-    Resumption(ClientState),
-    Adoption(ClientState, Box<DetachedSocket>),
+    Wake(Limits),
+    Resumption(ExportState),
+    Adoption(ExportState, Box<DetachedSocket>),
 }
 
 /// Runs a closure when dropped.
@@ -109,6 +111,7 @@ impl Exports {
         Arc::new(Self {
             open_permits: Arc::new(tokio::sync::Semaphore::new(sockets.get_max_concurrent_opens())),
             journal_budget: Budget::new(config.journal_size),
+            guest_memory: GuestMemoryBudget::new(&config),
             pending_resumptions: Mutex::default(),
             postponement_causes: Mutex::default(),
             config,
@@ -201,34 +204,32 @@ impl Exports {
         self.state.lock().socket_error.clone()
     }
 
-    /// Serves `disk`, or releases it if that fails: to a suspension in a resumption, which can then be repeated. The caller runs exclusively.
+    /// Serves `disk`, or releases it if that fails: to a suspension if a guest waits, from which it can be resumed. The caller runs exclusively.
     pub async fn open_export(
         self: &Arc<Self>,
         disk: Arc<Disk>,
         options: SocketOptions,
-        limits: Limits,
         source: ExportSource,
     ) -> HostResult<Arc<Export>> {
-        let device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
-        if let ExportSource::Resumption(client) | ExportSource::Adoption(client, _) = &source {
-            device.restore_client_state(*client);
-            device.add_earlier_totals(None);
-        }
+        let (limits, earlier_state) = match source {
+            ExportSource::Wake(limits) => (limits, None),
+            ExportSource::Resumption(state) | ExportSource::Adoption(state, _) => (state.limits, Some(state)),
+        };
+        let mut device = MeteredDevice::new(disk.clone(), limits, &self.metrics);
+        device.guest_memory = self.guest_memory.create_claim();
+        earlier_state.into_iter().for_each(|state| device.restore_state(state));
         if let Some((_, debt)) = self.rate_debts.remove(&disk.id()) {
             device.limiter.inherit_debt(debt);
         }
         self.rate_quotas.attach_device(&device);
-        let is_resumption = matches!(source, ExportSource::Resumption(_));
         let predecessor = if let ExportSource::Adoption(_, socket) = source { Some(*socket) } else { None };
         let name = disk.name().clone();
         let description = ExportDescription {
             disk: name.to_string(),
             options,
-            limits,
+            state: ExportState { io_totals: None, ..device.get_state() },
             store: self.config.store_name.clone(),
-            io_totals: None,
             tenant: disk.tenant().map(|tenant| tenant.name.to_string()),
-            client: device.get_client_state(),
         };
         let bind_export = async {
             match self.prepare_journal(&disk, &description).await {
@@ -238,12 +239,17 @@ impl Exports {
                 }
                 result => result?,
             }
-            Export::bind(&*self.sockets, device, description, predecessor).await
+            Export::bind(&*self.sockets, device, description.clone(), predecessor).await
         };
         let export = match bind_export.await {
             Ok(export) => Arc::new(export),
             Err(error) => {
-                if is_resumption {
+                if let Some(state) = earlier_state.filter(|_| disk.has_journal()) {
+                    // The totals are still complete, since the guest has not been served.
+                    let metadata = ExportDescription { state, ..description }.encode();
+                    if metadata.len() <= MAX_METADATA_SIZE {
+                        disk.set_journal_metadata(metadata);
+                    }
                     self.engine.suspend_disk(&name).await?;
                 } else {
                     let result = self.engine.sleep_disk(&name).await;

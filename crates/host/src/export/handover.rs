@@ -3,20 +3,25 @@
 //! Its write journal stays in place, unlocked, until the successor opens it. If either process dies before that, the
 //! export is resumed from the journal as after any crash.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
-use wakedisk_api::{IoTotals, Limits, Protocol};
+use tokio::time::sleep;
+use wakedisk_api::{ErrorKind, Protocol};
 use wakedisk_engine::{Disk, DiskName, HandoverTarget, MovedHead, ReceivingLog};
-use wakedisk_export::SharedFd;
+use wakedisk_export::{SharedFd, wait_for_free_descriptors};
 use wakedisk_journal::WriteJournal;
 
 use crate::error::{HostError, HostResult};
+use crate::export::expiring_device::ExpiringDevice;
 use crate::export::exports::{ExportSource, Exports};
 use crate::export::resumption::open_journal;
 use crate::export::{Export, Phase};
-use crate::sockets::{ClientState, DetachedSocket, SocketOptions};
+use crate::sockets::{DetachedSocket, ExportState, SocketOptions};
 
 /// The predecessor keeps a journal locked until it has finished allocating that journal's pages.
 const JOURNAL_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,10 +32,8 @@ const JOURNAL_LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub struct MovedDisk {
     pub head: MovedHead,
     pub options: SocketOptions,
-    pub limits: Limits,
-    pub io_totals: Option<IoTotals>,
-    #[serde(default)]
-    pub client: ClientState,
+    #[serde(flatten)]
+    pub state: ExportState,
     pub socket: DetachedSocket,
     /// A memory file with what the predecessor would have cached for the disk since it shared the cache.
     pub cache_entries: Option<SharedFd>,
@@ -49,16 +52,40 @@ pub async fn hand_over_export(
     export: &Arc<Export>,
     target: HandoverTarget,
 ) -> HostResult<MovedDisk> {
-    let (limits, socket) = (export.device.limiter.get_limits(), export.detach().await);
-    let head = exports.engine.hand_over_disk(export.disk().name(), target).await;
+    let mut socket = export.detach().await;
+    let mut swap = pin!(exports.engine.hand_over_disk(export.disk().name(), target));
+    // A read of a mappable file has no deadline, and no request can move once it has been received.
+    let deadline = exports.config.engine.request_deadline.filter(|_| !export.options.is_mappable);
+    let early_head = tokio::select! {
+        biased;
+        head = &mut swap => Ok(head),
+        Some(deadline) = OptionFuture::from(deadline.map(|deadline| sleep(deadline).map(move |()| deadline))) => Err(deadline),
+    };
+    let head = match early_head {
+        Ok(head) => head,
+        Err(deadline) => {
+            let device = Arc::new(ExpiringDevice { device: export.device.clone(), deadline });
+            wait_for_free_descriptors(&socket).await;
+            let binding = exports.sockets.bind_socket(export.disk().clone(), device, export.options, Some(socket));
+            let (head, binding) = futures::join!(swap, binding);
+            match binding {
+                Ok(expiring_socket) => socket = expiring_socket.detach().await,
+                Err(error) => {
+                    exports.remove_export(export);
+                    return Err(HostError::new(
+                        ErrorKind::Internal,
+                        format!("cannot serve the paused guest: {error:#}"),
+                    ));
+                }
+            }
+            head
+        }
+    };
     exports.remove_export(export);
-    let (options, io_totals) = (export.options, Some(export.device.get_totals()));
     Ok(MovedDisk {
         head: head?,
-        options,
-        limits,
-        io_totals,
-        client: export.device.get_client_state(),
+        options: export.options,
+        state: export.device.get_state(),
         socket,
         cache_entries: None,
     })
@@ -85,7 +112,7 @@ pub async fn adopt_export<F: Future<Output = DetachedSocket> + Send>(
     moved: MovedDisk,
     prepare_guest: impl FnOnce(Arc<Disk>, DetachedSocket) -> F + Send + 'static,
 ) -> HostResult<()> {
-    let MovedDisk { head, options, limits, io_totals, client, socket, .. } = moved;
+    let MovedDisk { head, options, state, socket, .. } = moved;
     let name: DiskName = head.name.parse().map_err(|error| HostError::invalid_argument(format!("{error}")))?;
     let adoption = exports.run_exclusively(&name, async move |exports, name| {
         let journal = open_moved_journal(&exports, &head).await?;
@@ -97,8 +124,7 @@ pub async fn adopt_export<F: Future<Output = DetachedSocket> + Send>(
         }
         journal.into_iter().for_each(|journal| disk.adopt_journal(journal));
         let socket = prepare_guest(disk.clone(), socket).await;
-        let export = exports.open_export(disk, options, limits, ExportSource::Adoption(client, socket.into())).await;
-        export.map(|export| export.device.add_earlier_totals(io_totals))
+        exports.open_export(disk, options, ExportSource::Adoption(state, socket.into())).await.map(drop)
     });
     adoption.await
 }

@@ -15,9 +15,10 @@ use wakedisk_engine::Disk;
 
 use crate::export::activity::{ActivityWindow, MAX_TIME_WITHOUT_FLUSH};
 use crate::export::changed_blocks::write_changed_blocks;
+use crate::export::guest_memory::GuestMemoryClaim;
 use crate::export::limiter::Limiter;
 use crate::metrics::{GuestCounter, GuestCounters, Metrics};
-use crate::sockets::ClientState;
+use crate::sockets::{ClientState, ExportState};
 
 /// Bounds [`MeteredDevice::finish_delayed_requests`], during which new requests wait.
 const DELAYED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ pub struct MeteredDevice {
     activity: Mutex<ActivityWindow>,
     /// Signals a change of [`Self::get_client_state`].
     pub client_changed: tokio::sync::Notify,
+    pub guest_memory: GuestMemoryClaim,
 }
 
 impl MeteredDevice {
@@ -56,7 +58,22 @@ impl MeteredDevice {
             opened_at: Instant::now(),
             activity: Mutex::default(),
             client_changed: tokio::sync::Notify::new(),
+            guest_memory: GuestMemoryClaim::default(),
         }
+    }
+
+    pub fn get_state(&self) -> ExportState {
+        ExportState {
+            limits: self.limiter.get_limits(),
+            io_totals: Some(self.get_totals()),
+            client: self.get_client_state(),
+        }
+    }
+
+    /// Continues from the `state` of an earlier process. The limits are set by [`Self::new`].
+    pub fn restore_state(&self, ExportState { limits: _, io_totals, client }: ExportState) {
+        self.restore_client_state(client);
+        self.activity.lock().add_earlier_totals(io_totals);
     }
 
     pub fn get_activity(&self) -> Activity {
@@ -65,11 +82,6 @@ impl MeteredDevice {
 
     pub fn get_totals(&self) -> IoTotals {
         self.activity.lock().get_totals()
-    }
-
-    /// See [`ActivityWindow::add_earlier_totals`].
-    pub fn add_earlier_totals(&self, totals: Option<IoTotals>) {
-        self.activity.lock().add_earlier_totals(totals);
     }
 
     /// Waits until no flush is running. Until the result is dropped, none starts or is answered.
@@ -94,6 +106,10 @@ impl MeteredDevice {
             self.counters.add(GuestCounter::ThrottledRequests, 1);
         }
         start_request().await.inspect_err(|_| self.counters.add(GuestCounter::FailedRequests, 1))
+    }
+
+    pub fn count_failure(&self) {
+        self.counters.add(GuestCounter::FailedRequests, 1);
     }
 
     fn count_read(&self, byte_count: usize) {
@@ -257,6 +273,12 @@ impl BlockDevice for MeteredDevice {
         self.activity.lock().record_disconnection();
         self.client_changed.notify_one();
         self.disk.record_disconnection();
+    }
+
+    fn admit_guest_memory(&self, vmm_pid: u32, unallocated_bytes: u64) -> Result<(), String> {
+        let totals = self.get_totals();
+        let is_new_guest = !totals.is_partial && totals.read_count + totals.write_count + totals.flush_count == 0;
+        self.guest_memory.admit_memory(vmm_pid, unallocated_bytes, is_new_guest)
     }
 
     fn set_crash_resumable(&self, is_resumable: bool) {

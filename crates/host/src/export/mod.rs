@@ -5,9 +5,11 @@ mod activity;
 mod changed_blocks;
 pub mod crash_attribution;
 mod descriptor_shortage;
+mod expiring_device;
 pub mod exports;
 mod file_export;
 mod file_leases;
+mod guest_memory;
 pub mod handover;
 mod journal_directory;
 pub mod journal_restoration;
@@ -140,10 +142,7 @@ impl Export {
     pub async fn suspend(&self) {
         self.begin_draining(Phase::Suspending);
         self.socket.clone().suspend().await;
-        self.update_description(|description| {
-            (description.io_totals, description.client) =
-                (Some(self.device.get_totals()), self.device.get_client_state());
-        });
+        self.update_description(|description| description.state = self.device.get_state());
     }
 
     /// Keeps the previous description if the result does not fit in the journal.
@@ -162,7 +161,7 @@ impl Export {
     pub async fn save_client_states(&self) -> Infallible {
         loop {
             self.device.client_changed.notified().await;
-            self.update_description(|description| description.client = self.device.get_client_state());
+            self.update_description(|description| description.state.client = self.device.get_client_state());
         }
     }
 
@@ -219,7 +218,7 @@ impl Export {
 
     pub fn set_limits(&self, limits: Limits) {
         self.update_description(|description| {
-            description.limits = limits;
+            description.state.limits = limits;
             self.device.limiter.set_limits(limits);
         });
     }

@@ -16,6 +16,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Command;
+use tokio::signal::unix::{SignalKind, signal};
 use wakedisk_engine::AttachmentId;
 use wakedisk_export::SocketFile;
 use wakedisk_fuse::{MountClient, MountService, has_mount_point};
@@ -39,11 +40,15 @@ pub struct MountServiceArgs {
 /// Serves the listening socket on standard input until the service is idle, another has its path, or a termination signal arrives.
 pub async fn run_mount_service(args: MountServiceArgs) -> anyhow::Result<()> {
     let mut signals = TerminationSignals::register_for_daemon()?;
+    // A reload by name reaches this process too, and so does the exit of the daemon while this process is stopped.
+    drop(signal(SignalKind::hangup())?);
     let listener = std::os::unix::net::UnixListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let address = listener.local_addr().context("standard input must be a listening Unix socket")?;
     listener.set_nonblocking(true)?;
     let (mut listener, service) =
         (UnixListener::from_std(listener)?, MountService::new(std::path::absolute(args.directory)?));
+    // SAFETY: a process runs one service.
+    unsafe { service.restore_files(RESTART_TIMEOUT) };
     loop {
         listener = tokio::select! {
             () = service.serve_clients(&listener) => return Ok(()),

@@ -177,7 +177,7 @@ async fn attempt_resumption(
         return Ok(());
     }
     let journal = open_journal(exports, attachment_id).await.map_err(postpone_resumption)?.map_err(refuse_journal)?;
-    let ExportDescription { disk, options, limits, store, io_totals, tenant, client } =
+    let ExportDescription { disk, options, state, store, tenant } =
         serde_json::from_slice(journal.metadata()).map_err(refuse_journal)?;
     if store != exports.config.store_name {
         let own_store = &exports.config.store_name;
@@ -203,8 +203,8 @@ async fn attempt_resumption(
                     _ => Failure::Postponed(cause),
                 }
             })?;
-            let export = exports.open_export(disk, options, limits, ExportSource::Resumption(client)).await;
-            export.map_err(postpone_resumption)?.device.add_earlier_totals(io_totals);
+            let export = exports.open_export(disk, options, ExportSource::Resumption(state)).await;
+            export.map_err(postpone_resumption)?;
             exports.metrics.resumptions.inc();
             // A header that remains matches no head once the guest has written.
             drop(exports.sockets.remove_saved_header(attachment_id).await);

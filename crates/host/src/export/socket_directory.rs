@@ -117,8 +117,7 @@ impl SocketDirectory {
     }
 
     pub fn list_journals(&self) -> anyhow::Result<BTreeSet<AttachmentId>> {
-        let journals = self.journals.find_directory().map(|path| list_files(&path, JOURNAL_EXTENSION)).transpose()?;
-        Ok(journals.into_iter().flatten().chain(self.list_files(SAVED_HEADER_EXTENSION)?).collect())
+        Ok(list_journals(&self.path, &self.journals)?)
     }
 
     pub fn has_journal(&self, id: AttachmentId) -> bool {
@@ -209,6 +208,16 @@ impl SocketDirectory {
     pub fn list_files(&self, extension: &str) -> io::Result<Vec<AttachmentId>> {
         list_files(&self.path, extension)
     }
+}
+
+/// Returns whether guests may wait for a daemon with the socket directory `path`. Needs no lock.
+pub fn has_journals(path: &Path) -> bool {
+    JournalDirectory::new(path).is_ok_and(|journals| list_journals(path, &journals).is_ok_and(|ids| !ids.is_empty()))
+}
+
+fn list_journals(socket_directory: &Path, journals: &JournalDirectory) -> io::Result<BTreeSet<AttachmentId>> {
+    let ids = journals.find_directory().map(|path| list_files(&path, JOURNAL_EXTENSION)).transpose()?;
+    Ok(ids.into_iter().flatten().chain(list_files(socket_directory, SAVED_HEADER_EXTENSION)?).collect())
 }
 
 fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<AttachmentId>> {

@@ -66,7 +66,7 @@ pub async fn start_daemon(
         inherited.map(|resources| resources.cache_version).map(|(log_id, nonce)| StoreVersion { log_id, nonce });
     let cache_storage =
         Arc::new(FileStorage::new(&settings.cache_dir, settings.cache_size).with_inherited_version(cache_version));
-    let cache = Arc::new(open_cache(settings, cache_storage.clone()).await?);
+    let cache = Arc::new(open_cache(settings, cache_storage.clone(), engine.has_waiting_guests()).await?);
     let shared = SharedResources {
         sockets: sockets.clone(),
         api_listener: SharedFd::new(listener.try_clone()?),
@@ -102,10 +102,13 @@ pub async fn start_daemon(
     Ok((Daemon::start(config, &tokens.get_host_token(), dependencies).await?, shared))
 }
 
-async fn open_cache(settings: &Settings, storage: Arc<FileStorage>) -> anyhow::Result<Cache> {
+async fn open_cache(settings: &Settings, storage: Arc<FileStorage>, has_waiting_guests: bool) -> anyhow::Result<Cache> {
     let cache = Cache::with_storage(storage.clone(), settings.cache_size).with_store_name(settings.describe_store());
     match tokio::time::timeout(CACHE_OPEN_TIMEOUT, tokio::task::spawn_blocking(move || storage.open_directory())).await
     {
+        Ok(Ok(Err(error))) if has_waiting_guests => {
+            tracing::error!(%error, "nothing is cached until --cache-dir can be opened")
+        }
         Ok(result) => result??,
         Err(_) => tracing::warn!(timeout = ?CACHE_OPEN_TIMEOUT, "--cache-dir does not respond, and is bypassed"),
     }

@@ -40,10 +40,29 @@ pub struct Credentials {
 
 impl Credentials {
     /// Loads the credentials of a host at `api_url`, or of a log server. Also returns [`Tls::validity_error`].
-    pub async fn load(settings: &ApiSettings, api_url: Option<&str>) -> anyhow::Result<(Self, Option<anyhow::Error>)> {
-        let (token_file, tls_files) = (read_token_file(settings).await, TlsFiles::read(settings).await);
-        let tokens = AcceptedTokens::new(load_tokens(&token_file)?);
-        let Tls { server_config, authorities, roots, validity_error } = tls_files.load(api_url)?;
+    ///
+    /// With `has_waiting_guests`, an invalid file yields credentials that accept nobody, until a reload replaces them.
+    pub async fn load(
+        settings: &ApiSettings,
+        api_url: Option<&str>,
+        has_waiting_guests: bool,
+    ) -> anyhow::Result<(Self, Option<anyhow::Error>)> {
+        let (mut token_file, mut tls_files) = (read_token_file(settings).await, TlsFiles::read(settings).await);
+        let table = match load_tokens(&token_file) {
+            Err(error) if has_waiting_guests && token_file.take().is_some() => {
+                tracing::error!("the API accepts no token yet: {error:#}");
+                TokenTable::from_host_token(format!("{:032x}", rand::random::<u128>()))?
+            }
+            result => result?,
+        };
+        let Tls { server_config, authorities, roots, validity_error } = match tls_files.load(api_url) {
+            Err(error) if has_waiting_guests => {
+                tracing::error!("the API accepts no connection with TLS yet: {error:#}");
+                std::mem::take(&mut tls_files).create_placeholder()?
+            }
+            result => result?,
+        };
+        let tokens = AcceptedTokens::new(table);
         let tls_config = server_config.map(RustlsConfig::from_config);
         let (roots, allows_cleartext_tokens) = (Arc::new(Mutex::new(roots)), settings.allow_cleartext_tokens);
         let is_reload_failing = Arc::default();
@@ -196,4 +215,18 @@ async fn read_that_differs_from_the_next_one_is_not_confirmed() {
     confirm_token_file(&settings, &first_read).await.unwrap();
     std::fs::write(&file, "final").unwrap();
     confirm_token_file(&settings, &first_read).await.unwrap_err();
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn missing_files_yield_credentials_only_for_waiting_guests_and_keep_tls_on() {
+    let path = Some(tempfile::tempdir().unwrap().path().join("missing"));
+    let [token_file, tls_cert, tls_key, tls_ca] = [(); 4].map(|()| path.clone());
+    let settings = ApiSettings { token_file, tls_cert, tls_key, tls_ca, allow_cleartext_tokens: false };
+    assert!(Credentials::load(&settings, None, false).await.is_err());
+    let mut credentials = Credentials::load(&settings, None, true).await.unwrap().0;
+    assert!(credentials.tls_config.is_some() && credentials.get_authorities().is_none());
+    // The reloads report the files, which are not in use.
+    credentials.reload_tokens(None, &settings).await.unwrap_err();
+    credentials.reload_tls_files(None, &settings).await.unwrap_err();
 }

@@ -95,7 +95,7 @@ pub async fn run_log_server(args: LogServerArgs) -> anyhow::Result<()> {
     let (mut signals, hangup) = (TerminationSignals::register_for_daemon()?, signal(SignalKind::hangup())?);
     let is_usable = |size| size >= MIN_MAX_LOG_SIZE;
     ensure!(args.max_log_size.is_none_or(is_usable), "--max-log-size must be at least {MIN_MAX_LOG_SIZE} bytes");
-    let (credentials, validity_error) = Credentials::load(&args.api, None).await?;
+    let (credentials, validity_error) = Credentials::load(&args.api, None, false).await?;
     validity_error.inspect(|error| tracing::warn!("{error:#}"));
     let socket = args.bind_socket(&args.listen).await?;
     let metrics_socket = match &args.metrics_listen {

@@ -133,6 +133,34 @@ fn accepts_any_descriptor_layout_on_any_queue() {
 }
 
 #[test]
+fn executes_a_request_above_the_payload_limit_in_parts() {
+    const BUFFER_SIZE: u32 = (35 << 20) + 512;
+    let fixture = Fixture::new(FaultyDevice::new(SIZE));
+    let mut guest = Guest::new(1);
+    let _frontend = guest.connect(&fixture.socket_path, 0).unwrap();
+    let (mut data, mut actual) = (vec![0; BUFFER_SIZE as usize], vec![0; BUFFER_SIZE as usize]);
+    SmallRng::seed_from_u64(1).fill_bytes(&mut data);
+    guest.memory.write_slice(&data, GuestAddress(DATA_ADDRESS)).unwrap();
+    let queue = &mut guest.queues[0];
+    assert_eq!(queue.execute_request(VIRTIO_BLK_T_OUT, 1, &[(DATA_ADDRESS, BUFFER_SIZE, false); 2]), VIRTIO_BLK_S_OK);
+    assert_eq!(fixture.device.started_count(), 3);
+
+    // This reads the second half of one copy and the first half of the other.
+    let half = BUFFER_SIZE / 1024 * 512;
+    let buffers = [(DATA_ADDRESS + u64::from(half), BUFFER_SIZE - half, true), (DATA_ADDRESS, half, true)];
+    guest.memory.write_slice(&actual, GuestAddress(DATA_ADDRESS)).unwrap();
+    assert_eq!(queue.execute_request(VIRTIO_BLK_T_IN, 1 + u64::from(half) / 512, &buffers), VIRTIO_BLK_S_OK);
+    guest.memory.read_slice(&mut actual, GuestAddress(DATA_ADDRESS)).unwrap();
+    assert!(actual == data);
+
+    fixture.device.set_error(Some(BlockError::Io("injected".into())));
+    assert_eq!(queue.execute_request(VIRTIO_BLK_T_IN, 0, &buffers), VIRTIO_BLK_S_IOERR);
+    fixture.device.set_error(None);
+    assert_eq!(queue.execute_request(VIRTIO_BLK_T_IN, 1, &[(DATA_ADDRESS, 512, true)]), VIRTIO_BLK_S_OK);
+    assert_eq!(queue.get_used_index(), 4);
+}
+
+#[test]
 fn reports_invalid_requests_and_device_errors() {
     let fixture = Fixture::new(FaultyDevice::new(SIZE));
     let mut guest = Guest::new(1);
@@ -145,7 +173,7 @@ fn reports_invalid_requests_and_device_errors() {
         (VIRTIO_BLK_T_IN, 1 << 55, (DATA_ADDRESS, 512, true), VIRTIO_BLK_S_IOERR),
         (VIRTIO_BLK_T_IN, 0, (DATA_ADDRESS, 511, true), VIRTIO_BLK_S_IOERR),
         (VIRTIO_BLK_T_IN, 0, (DATA_ADDRESS, 512, false), VIRTIO_BLK_S_IOERR),
-        (VIRTIO_BLK_T_IN, 0, (DATA_ADDRESS, 33 << 20, true), VIRTIO_BLK_S_IOERR),
+        (VIRTIO_BLK_T_IN, (SIZE - (32 << 20)) / 512, (DATA_ADDRESS, 33 << 20, true), VIRTIO_BLK_S_IOERR),
         (VIRTIO_BLK_T_OUT, 0, (MEMORY_SIZE - 1, 512, false), VIRTIO_BLK_S_IOERR),
         (VIRTIO_BLK_T_OUT, 0, (u64::MAX, 512, false), VIRTIO_BLK_S_IOERR),
         (VIRTIO_BLK_T_DISCARD, 0, (DATA_ADDRESS, 16, false), VIRTIO_BLK_S_UNSUPP),

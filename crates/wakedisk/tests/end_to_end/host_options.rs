@@ -19,6 +19,36 @@ async fn start_guest(host_args: &[&str]) -> (Fixture, Guest) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_deadline_applies_to_the_guests_that_an_upgrade_has_paused() {
+    use wakedisk_api::Protocol;
+    use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
+
+    use crate::restart::{DATA, write_unflushed};
+
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let host = fixture.cluster.add_host(&["--request-deadline=5s"]).await.unwrap();
+    let exports =
+        [write_unflushed(&fixture, Protocol::Nbd).await, write_unflushed(&fixture, Protocol::VhostUserBlk).await];
+    for (attachment, client) in &exports {
+        client.flush().await.unwrap();
+        // This leaves no checkpoint for the upgrade to wait for.
+        host.client().create_snapshot(&attachment.disk, "base").await.unwrap();
+    }
+    let fault = Fault::new(FaultKind::Disconnect).with_request_kind(RequestKind::Put).with_key_containing("heads/");
+    fixture.get_store_control().add_fault(&fault).await.unwrap();
+    let successor = host.spawn_successor(&[]).unwrap();
+    for (_, client) in &exports {
+        let is_failing = async || await_with_timeout("a read", client.read(0, DATA.len())).await.is_err();
+        wait_until("the failure of a read", is_failing).await;
+    }
+    fixture.get_store_control().clear_faults().await.unwrap();
+    assert!(host.switch_to(successor).await.unwrap().success());
+    for (_, client) in &exports {
+        assert_eq!(client.read(0, DATA.len()).await.unwrap(), DATA);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn request_deadline_fails_a_stalled_flush_and_a_later_flush_saves_its_writes() {
     let (fixture, guest) = start_guest(&["--request-deadline", "1s"]).await;
     let control = fixture.get_store_control();

@@ -63,22 +63,14 @@ impl HostCommand {
 
     /// Starts the host as an argument of the command `wrapper`, and waits until it is ready.
     pub async fn start_with_wrapper(&self, wrapper: &[&str]) -> Process {
-        let (process, log_path) = self.spawn_with_log(wrapper);
-        let is_ready = || async { fs::read_to_string(&log_path).unwrap().contains("host is ready") };
-        process.wait_until_ready(is_ready).await.unwrap();
-        process
-    }
-
-    pub fn spawn_with_wrapper(&self, wrapper: &[&str]) -> Process {
-        self.spawn_with_log(wrapper).0
-    }
-
-    fn spawn_with_log(&self, wrapper: &[&str]) -> (Process, std::path::PathBuf) {
         let mut command = Command::new(wrapper[0]);
         command.args(&wrapper[1..]).args(&self.arguments);
         command.envs(self.variables.iter().filter_map(|variable| variable.split_once('=')));
         let (_, log_path) = tempfile::NamedTempFile::new_in(&self.log_directory).unwrap().keep().unwrap();
-        (Process::spawn("host", command, &log_path).unwrap(), log_path)
+        let process = Process::spawn("host", command, &log_path).unwrap();
+        let is_ready = || async { fs::read_to_string(&log_path).unwrap().contains("host is ready") };
+        process.wait_until_ready(is_ready).await.unwrap();
+        process
     }
 }
 

@@ -8,7 +8,7 @@ use wakedisk_dev_store::{Fault, FaultKind};
 
 use crate::configuration::{build_host_command, start_host};
 use crate::fixture::*;
-use crate::restart::{DATA, HostCommand, connect_client, wait_until_resumed, write_unflushed};
+use crate::restart::{DATA, connect_client, wait_until_resumed, write_unflushed};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn metric_hosts_and_status_show_a_waiting_guest_until_it_continues() {
@@ -37,10 +37,9 @@ async fn metric_hosts_and_status_show_a_waiting_guest_until_it_continues() {
 async fn saved_header_outlasts_a_start_that_cannot_resume_and_the_loss_of_its_shared_memory() {
     let fixture = Fixture::start(StoreKind::DevStore, 1).await;
     let (host, (attachment, _client)) = (fixture.get_host(0), write_unflushed(&fixture, Protocol::Nbd).await);
-    let mut command = HostCommand::read(&host.get_process());
     assert!(host.terminate().await.unwrap().success());
-    *command.arguments.iter_mut().find(|argument| argument.starts_with("s3://")).unwrap() += "-other";
-    let process = command.start_with_wrapper(&["env"]).await;
+    let process = host.spawn_successor(&[&format!("--store={}-other", fixture.cluster.store_access().url)]).unwrap();
+    host.switch_to(process.clone()).await.unwrap();
     assert_eq!(read_metric(host.client(), "waiting_guests").await, 1.0);
     assert!(process.terminate(TIMEOUT).await.unwrap().success());
     // A `socket-dir` in a tmpfs has no link.

@@ -39,6 +39,8 @@ pub struct MockSocket {
     pub journals: Mutex<BTreeMap<AttachmentId, wakedisk_journal::MemoryStorage>>,
     /// While this is set, no journal can be opened.
     pub journal_error: Mutex<Option<&'static str>>,
+    /// While this is set, no socket can be bound.
+    pub bind_error: Mutex<Option<&'static str>>,
     pub size_announcement_count: Mutex<usize>,
 }
 
@@ -91,6 +93,7 @@ impl Sockets for MockSockets {
         _: SocketOptions,
         _: Option<DetachedSocket>,
     ) -> anyhow::Result<Arc<dyn GuestSocket>> {
+        self.0.bind_error.lock().map_or(Ok(()), |message| Err(anyhow::anyhow!(message)))?;
         Ok(self.0.clone())
     }
 

@@ -182,12 +182,7 @@ async fn forced_wake_during_a_handover_keeps_the_unflushed_writes() {
         let head = old_engine.hand_over_disk(&name, old_engine.resolve_handover_target(log.id()).await.unwrap()).await;
         let disk = exports.engine.adopt_disk(&name, log, head.unwrap()).await.unwrap();
         let options = SocketOptions::default();
-        assert!(
-            exports
-                .open_export(disk, options, Limits::default(), ExportSource::Resumption(Default::default()))
-                .await
-                .is_ok()
-        );
+        assert!(exports.open_export(disk, options, ExportSource::Resumption(Default::default())).await.is_ok());
     };
     let request = create_forced_wake(&SleepQuery::default());
     tokio::join!(waker.client.wake_disk("disk", &request), run_at_step(5, hand_over)).0.unwrap();

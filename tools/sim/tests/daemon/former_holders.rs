@@ -573,3 +573,19 @@ async fn resumption_quiesces_a_disk_again_only_if_it_had_no_client() {
         assert_eq!(peer.client.list_all_disks().await.unwrap()[0].may_lack_writes, !is_disconnected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn guest_whose_adoption_cannot_bind_its_socket_is_resumed() {
+    let [predecessor, successor] = Cluster::default().start_hosts().await;
+    let disk = create_written_disk(&predecessor).await;
+    let (export, exports) = (predecessor.daemon.exports.get_export(disk.name()).unwrap(), &successor.daemon.exports);
+    let log = exports.engine.get_receiving_log().await;
+    let target = predecessor.daemon.engine.resolve_handover_target(log.id()).await.unwrap();
+    let moved = wakedisk_host::hand_over_export(&predecessor.daemon.exports, &export, target).await.unwrap();
+    *successor.socket.journals.lock() = predecessor.socket.journals.lock().clone();
+    *successor.socket.bind_error.lock() = Some("no thread can be started");
+    wakedisk_host::adopt_export(exports, log, moved, async |_, socket| socket).await.unwrap_err();
+    *successor.socket.bind_error.lock() = None;
+    wakedisk_host::resume_export(exports, disk.attachment_id()).await.unwrap();
+    assert!(exports.get_export(disk.name()).unwrap().device.read(0, BLOCK_SIZE).await.unwrap() == UNFLUSHED_DATA);
+}

@@ -64,7 +64,7 @@ impl Exports {
                 }
                 _ => {
                     let limits = merge_limits(limits, this.config.default_limits);
-                    let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
+                    let export = this.open_export(disk, options, ExportSource::Wake(limits)).await?;
                     this.metrics.wake_duration.observe(start.elapsed().as_secs_f64());
                     export
                 }
@@ -92,7 +92,7 @@ impl Exports {
             let (creation, disk) = this.engine.fork_and_wake_disk(fork).await?;
             let Some(disk) = disk else { return Ok((creation, None)) };
             let limits = merge_limits(request.limits, this.config.default_limits);
-            let export = this.open_export(disk, options, limits, ExportSource::Wake).await?;
+            let export = this.open_export(disk, options, ExportSource::Wake(limits)).await?;
             Ok((creation, Some(export.describe_attachment(&this.config.engine))))
         })
         .await

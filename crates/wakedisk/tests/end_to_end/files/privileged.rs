@@ -11,6 +11,7 @@ use super::build_request;
 use crate::fixture::*;
 
 mod benchmarks;
+mod dependencies;
 mod life_cycle;
 mod mappings;
 mod processes;

@@ -67,8 +67,12 @@ async fn host_near_its_descriptor_limit_refuses_an_upgrade() {
     set_descriptor_limit(get_pid(&host.get_process()), getrlimit(Resource::Nofile).maximum);
     // The socket's creator has exited, so only the running process can count its descriptors.
     host.upgrade().await.unwrap();
-    let command = crate::restart::HostCommand::read(&host.get_process());
-    let successor = command.spawn_with_wrapper(&["prlimit", &format!("--nofile={}", used_count + 15)]);
+    let mut command = std::process::Command::new("prlimit");
+    command.args([&format!("--nofile={}", used_count + 15), BINARY, "host", "--replace"]);
+    let host_command = crate::configuration::build_host_command(&fixture, host.name());
+    fixture.cluster.store_access().configure_command(&mut command);
+    command.envs(host_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let successor = Process::spawn("successor", command, &fixture.cluster.directory().join("successor.log")).unwrap();
     assert!(!successor.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert!(successor.read_log_tail().contains("over 70%"), "{}", successor.read_log_tail());
     write_and_flush(&guests[0], 0, 4).await;

@@ -326,7 +326,7 @@ async fn resumption_that_a_failed_upgrade_has_skipped_is_retried() {
     let _process = command.start_with_wrapper(&["prlimit", "--nofile=256"]).await;
     let successor = host.spawn_successor(&[]).unwrap();
     // The second line follows `Transfer::Begin`.
-    wait_until("the transfer", async || successor.read_log_tail().matches("drain state changed").count() == 2).await;
+    wait_until("the transfer", async || successor.read_log_tail().matches("is_draining=false").count() == 2).await;
     successor.kill();
     control.clear_faults().await.unwrap();
     for attachment in &attachments {

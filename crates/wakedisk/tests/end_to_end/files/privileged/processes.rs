@@ -1,8 +1,13 @@
 //! An open file while the daemon or its mount service is replaced, stopped or killed.
 
+use std::io::IoSliceMut;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixDatagram;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, Signal, kill_process};
 use wakedisk_dev_cluster::Host;
 use wakedisk_dev_store::{Fault, FaultKind, RequestKind};
@@ -22,19 +27,22 @@ async fn kill_mount_service(host: &Host) {
     wait_until("the exit of the service", async || fs::read_link(format!("/proc/{pid}/exe")).is_err()).await;
 }
 
-/// Kills the mount service, whichever process has started it, and waits until its replacement holds the host's file.
-async fn replace_mount_service(host: &Host) {
+/// Returns the mount service that holds a file of `host`, whichever process has started it.
+pub fn find_mount_service(host: &Host) -> Option<Pid> {
     let directory = host.get_socket_directory().join("files");
-    let find_holder = || {
-        fs::read_dir("/proc").unwrap().flatten().find_map(|entry| {
-            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-            command_line.ends_with(&format!("mount-service\0--directory\0{}\0", directory.display())).then_some(())?;
-            let mut targets =
-                fs::read_dir(entry.path().join("fd")).ok()?.flatten().flat_map(|entry| entry.path().read_link());
-            targets.find(|target| target == Path::new("/dev/fuse"))?;
-            Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
-        })
-    };
+    fs::read_dir("/proc").unwrap().flatten().find_map(|entry| {
+        let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        command_line.ends_with(&format!("mount-service\0--directory\0{}\0", directory.display())).then_some(())?;
+        let mut targets =
+            fs::read_dir(entry.path().join("fd")).ok()?.flatten().flat_map(|entry| entry.path().read_link());
+        targets.find(|target| target == Path::new("/dev/fuse"))?;
+        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
+    })
+}
+
+/// Kills the mount service, and waits until its replacement holds the host's file.
+async fn replace_mount_service(host: &Host) {
+    let find_holder = || find_mount_service(host);
     let pid = find_holder().unwrap();
     kill_process(pid, Signal::KILL).unwrap();
     wait_until("the next service", async || find_holder().is_some_and(|next_pid| next_pid != pid)).await;
@@ -395,6 +403,57 @@ async fn survivor_of_an_upgrade_resumes_a_file_on_a_drained_host() {
     let reader = tokio::task::spawn_blocking(move || read_data(&file, 0));
     assert_eq!(await_with_timeout("the read", reader).await.unwrap(), DATA);
     assert_eq!(host.client().get_host().await.unwrap().state, wakedisk_api::HostState::Draining);
+}
+
+/// Returns the next message to systemd that starts with `prefix`, and its descriptors.
+fn receive_notification(socket: &UnixDatagram, prefix: &str) -> (String, Vec<OwnedFd>) {
+    loop {
+        let (mut text, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let message =
+            recvmsg(socket, &mut [IoSliceMut::new(&mut text)], &mut control, RecvFlags::CMSG_CLOEXEC).unwrap();
+        if let Some(rest) = str::from_utf8(&text[..message.bytes]).unwrap().strip_prefix(prefix) {
+            let descriptors = match control.drain().next() {
+                Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
+                _ => Vec::new(),
+            };
+            return (rest.trim().to_owned(), descriptors);
+        }
+    }
+}
+
+#[tokio::test]
+async fn file_continues_from_the_descriptor_store_if_its_mount_service_and_the_daemon_are_killed() {
+    let fixture = Fixture::start(StoreKind::DevStore, 0).await;
+    let directory = fixture.cluster.directory();
+    let (socket_path, notification_path) = (directory.join("mount.sock"), directory.join("notify.sock"));
+    let listener = std::os::unix::net::UnixListener::bind(&socket_path).unwrap();
+    let notifications = UnixDatagram::bind(&notification_path).unwrap();
+    notifications.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // The shell passes its standard output and error as the stored descriptors.
+    let build_command = || {
+        let mut command = tokio::process::Command::new("sh");
+        command.args(["-c", r#"LISTEN_PID=$$ exec "$@" 3>&1 4>&2 >/dev/null 2>&1"#, "sh", BINARY, "mount-service"]);
+        command.arg("--directory").arg(directory.join("files")).env("NOTIFY_SOCKET", &notification_path);
+        command.stdin(OwnedFd::from(listener.try_clone().unwrap())).kill_on_drop(true);
+        command
+    };
+    let host = fixture.cluster.add_host(&[&format!("--mount-socket={}", socket_path.display())]).await.unwrap();
+    let mut service = build_command().spawn().unwrap();
+    let _client = std::os::unix::net::UnixStream::connect(&socket_path).unwrap();
+    let file = AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await.write_unflushed();
+    let (key, mut descriptors) = receive_notification(&notifications, "FDSTORE=1\nFDNAME=");
+    host.kill();
+    service.kill().await.unwrap();
+    let mut command = build_command();
+    command.env("LISTEN_FDS", "2").env("LISTEN_FDNAMES", format!("{key}:{key}"));
+    let _service = command.stdout(descriptors.pop().unwrap()).stderr(descriptors.pop().unwrap()).spawn().unwrap();
+    drop(command);
+    host.restart().await.unwrap();
+    assert_eq!(read_data(&file, 0), DATA);
+    drop(file);
+    host.client().sleep_disk("disk").await.unwrap();
+    assert_eq!(receive_notification(&notifications, "FDSTOREREMOVE=1\nFDNAME=").0, key);
 }
 
 #[tokio::test]
