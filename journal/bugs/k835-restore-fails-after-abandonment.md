@@ -8,4 +8,4 @@
 
 **Cost.** Up to one heartbeat interval, instead of the error.
 
-**Test.** `restore_succeeds_as_soon_as_the_log_is_abandoned`. On real processes, the restore failed in 2 of 2 runs before the fix, and not in the one run after it.
+**Test.** `restore_succeeds_as_soon_as_the_log_is_abandoned`, seen to fail with the fix disabled. Its first version passed without the fix, since the restore waited behind a wake of the same disk. On real processes, the restore failed in 2 of 2 runs before the fix, and not in the one run after it.

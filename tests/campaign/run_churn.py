@@ -277,6 +277,11 @@ async def upgrade_cluster(run: Run, generator: random.Random, start_time: float)
         if (await task)[0] == "ok":
             print(f"{get_time():.1f} finalized", flush=True)
             return
+        # `finalize` waits for the guests of a killed host of the previous release. Every write has been flushed.
+        for disk in await list_disks(host):
+            if disk["may_lack_writes"]:
+                query = f"discard_unflushed=true&attachment={disk['last_holder']['attachment']}"
+                await call_api(host, "POST", f"disks/{disk['name']}/sleep?{query}")
         await asyncio.sleep(2)
 
 
