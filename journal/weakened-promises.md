@@ -9,15 +9,15 @@ We had guessed that most rows were the price of a design. Four defaults, and two
 | Id | In 0.5.0 | Outcome |
 |---|---|---|
 | W1 | Flushes succeed on log servers while the bucket is down | The purpose of that option, which is off by default. The README's promises now say so (K642) |
-| W2 | `--request-deadline` does not apply during an upgrade | K353 |
+| W2 | `--request-deadline` does not apply during an upgrade | Fixed: K353 |
 | W3 | A host that is cut off from the store is never taken over | Kept. A takeover on that evidence ended healthy guests (K65), since a peer cannot tell whose path to the store has failed. `hosts` shows it as `stalled`, and `wake --force` moves a disk |
 | W4 | A raw copy needs stopped hosts, and a copy deletes the original's records | The immediate deletion is fixed (K560). The rest has no fix: K80, K177 and K560 each show two histories that leave the same objects. A wake and `fsck` report a head that is older than its log |
 | W5 | A restore or purge fails until a lost log is abandoned | Kept: giving up after 10 s discarded other disks' flushes. That they still failed afterwards is K835, and the command's timeout K834 |
 | W6 | A timed-out request can affect later state | A destructive request without a precondition or deadline is refused, and the CLI always sends a deadline. A failed forced wake can still have ended the guest that it named: its fence must precede its success |
 | W7 | A crash's leftovers wait for the audit | Space only. Work that GC dropped without a crash is fixed (K611, K615, K616). `wakedisk gc` collects at once |
 | W8 | A DELETE that a proxy has queued can harm a restored bucket | No client can recall a request, and a restored key equals the deleted one. `fsck` reports the missing pack, and reads fail. A backup needs no such restore |
-| W9 | A scan evicts 42% of a small cache | K364 |
-| W10 | A hung cache blocks the exit; a slow zone slows flushes | K85, K104 |
+| W9 | A scan evicts 42% of a small cache | Counted as a bug again: K364 has its state |
+| W10 | A hung cache blocks the exit; a slow zone slows flushes | Both stay open, and the files of K85 and K104 show why. A second daemon now resumes the guests beside a hung one (K881) |
 | W11 | Every fourth fork of a chain waits up to 5 s for compaction | Kept: K23 has the two designs without a wait, one useless and one unsafe |
 | W12 | Listings omit the disks of a late host of 0.4.0 | Such hosts are unsupported (K595), and 0.5.0 cannot start on format 6. `fsck --repair-index` finds such a disk |
 | W13 | Five promises vanished | K641: all hold, and are tested and stated again |
@@ -31,13 +31,13 @@ We had guessed that most rows were the price of a design. Four defaults, and two
 | Y5 | A copy of the bucket has another URL | Fixed within `log-retention`: K560 |
 | Y6 | The master key and the key store survive | See Z10 |
 | Y7 | Nothing writes an earlier journal back | Fixed: K640, K732 |
-| Y8 | A disabled tenant's changes stay behind in the backup | K442 |
+| Y8 | A disabled tenant's changes stay behind in the backup | Counted as a bug again: K442 has its state |
 | Y9 | A stall of a minute lets hosts exceed a quota | A reservation must expire, or a crashed host would hold it for ever, and the store cannot fence a PUT by another key. The excess is those requests, and the next count sees it |
-| Y10 | A takeover exceeds its memory bound | K22 |
+| Y10 | A takeover exceeds its memory bound | Counted as a bug again: K22 has its state |
 | Y11 | The log of a process that has handed over can be taken over | That log holds no disk, so no guest notices. The campaign allows it only after the last disk has moved |
 | Y12 | A log server keeps purged data | **Open: K838** |
 | Y13 | `drain --discard-unflushed` without a key leaves disks `interrupted` | The true state: their logs cannot be replayed without the key. Nothing is lost |
-| Y14 | Nothing enforces unique host names | K590 |
+| Y14 | Nothing enforces unique host names | Fixed: K590 |
 | Y15 | Linux 5.14, a tmpfs, more memory | The price of surviving a crash. `unprotected_disks` shows a guest without a journal |
 | Y16 | Reserved names; refused stores | A refusal that prevents a loss |
 | Y17 | Only the previous release upgrades; `finalize` is final | A refusal. Data of every release opens |
@@ -63,4 +63,4 @@ We had guessed that most rows were the price of a design. Four defaults, and two
 | Z20 | `allow-cleartext-tokens` also sends data in plaintext | Not a default: without it or TLS, a host refuses every address but loopback |
 | Z21 | `prefix=team-a` matches `team-ab`; `fork-from=` and `backup` read data; `WAKEDISK_TOKEN` has every right | Overlapping tokens are refused (K778). Without a second token, nothing shows whether `prefix=vm` is meant to reach `vm1`. A fork or a backup is a read, and the only token of a cluster must be the hosts' own |
 | Z22 | No quota by default; rates apply on each host; a lost host's totals are lost; audit lines are dropped | The audit is fixed: K833. No default quota suits every token. A rate across hosts, or totals that survive a machine, would add requests to the store that no guest needs; `status` has the running totals |
-| Z23 | Two hosts with one name | K590 |
+| Z23 | Two hosts with one name | Fixed: K590 |
