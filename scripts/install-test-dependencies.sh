@@ -43,15 +43,13 @@ install_conda_package minio minio-server target/tools
 install_conda_package cargo-deny cargo-deny target/deny
 
 # Installing the package prometheus would start a server. Later releases have promtool in a package of its own.
-for program in promtool prometheus; do
-  if ! command -v "$program" >/dev/null && [[ ! -x target/tools/bin/$program ]]; then
-    download_directory=$(mktemp -d)
-    (cd "$download_directory" && { apt-get -q download "$program" 2>/dev/null || apt-get -q download prometheus; })
-    dpkg --extract "$download_directory"/*.deb "$download_directory"
-    install -D "$download_directory/usr/bin/$program" "target/tools/bin/$program"
-    rm -r "$download_directory"
-  fi
-done
+if ! command -v promtool >/dev/null && [[ ! -x target/tools/bin/promtool ]]; then
+  download_directory=$(mktemp -d)
+  (cd "$download_directory" && { apt-get -q download promtool 2>/dev/null || apt-get -q download prometheus; })
+  dpkg --extract "$download_directory"/*.deb "$download_directory"
+  install -D "$download_directory/usr/bin/promtool" target/tools/bin/promtool
+  rm -r "$download_directory"
+fi
 
 if [[ ! -x target/openapi/bin/openapi-spec-validator ]]; then
   python3 -m venv target/openapi

@@ -83,11 +83,11 @@ groups:
         annotations:
           summary: "Garbage collection fails on {{ $labels.instance }}. `wakedisk fsck` names any damage."
       - alert: WakediskCredentialsNotReloaded
-        expr: wakedisk_credential_reload_failing > 0
+        expr: wakedisk_credential_reload_failing > 0 or wakedisk_log_server_credential_reload_failing > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The token file or the TLS files of {{ $labels.instance }} are invalid. Repair them before it restarts."
+          summary: "The token file, the TLS files or the master keys of {{ $labels.instance }} are invalid. Repair them before it restarts."
       - alert: WakediskRefusalFlood
         expr: increase(wakedisk_audit_suppressed_lines_total[10m]) > 0
         labels: {severity: warning}
@@ -126,11 +126,17 @@ groups:
           summary: "Log server {{ $labels.instance }} has lost synced data. Replace its drive."
       - alert: WakediskBackupBehind
         # Three times the default backup-interval.
-        expr: min(wakedisk_backup_lag_seconds) > 900
+        expr: wakedisk_backup_lag_seconds > 900
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The backup is {{ $value | humanizeDuration }} behind. `wakedisk backup status` gives the cause."
+          summary: "The backup of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `wakedisk backup status` gives the cause."
+      - alert: WakediskBackupLacksDisabledDisks
+        expr: wakedisk_backup_disabled_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot copy {{ $value }} disks of disabled or destroyed tenants. Enable the tenants for one pass, or purge the disks."
       - alert: WakediskTenantKeyUnavailable
         expr: wakedisk_tenant_keys_unavailable > 0
         for: 1m
@@ -151,7 +157,9 @@ groups:
           summary: "{{ $labels.instance }} has yet to resume {{ $value }} guests of an earlier process. `wakedisk hosts` has the cause."
       - alert: WakediskResumptionRefused
         # The counter starts with the process, usually before its first scrape.
-        expr: wakedisk_refused_resumptions_total > (wakedisk_refused_resumptions_total offset 15m or wakedisk_refused_resumptions_total * 0)
+        expr: >-
+          increase(wakedisk_refused_resumptions_total[15m]) > 0
+          or (wakedisk_refused_resumptions_total > 0 and wakedisk_uptime_seconds < 900)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has refused guests of an earlier process. Its log has each cause."

@@ -1,4 +1,4 @@
-"""K799: restoring a tenant's record from an earlier `disable` on 0.5.0 undoes `enable`, and ends the tenant's guests.
+"""K799: before `finalize`, restoring a record from an earlier `disable` on 0.5.0 undoes `enable`, and ends the guests.
 
 A host of 0.5.0 disables the tenant, the key store is copied, and that host enables and disables the tenant again. This
 release enables it, and the copy is restored. With `--control`, the copy is from the last `disable`.

@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::{ApiError, Client, ErrorKind};
 
+pub const PROGRESS_CONTENT_TYPE: &str = "application/x-ndjson";
 /// The client's timeout applies to each line instead of the whole response.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -161,9 +163,13 @@ impl Client {
                 format!("the host at {} {cause} before it finished", self.api_url()),
             )
         };
-        let request = request.timeout(STREAM_TIMEOUT);
+        let request = request.header(ACCEPT, PROGRESS_CONTENT_TYPE).timeout(STREAM_TIMEOUT);
         let response = tokio::time::timeout(self.timeout(), self.get_response(request)).await;
         let (mut response, mut buffer) = (response.map_err(|_| describe_loss("stopped answering"))??, Vec::new());
+        // Release 0.5.0 answers a rewrap with its result alone.
+        if response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "application/json") {
+            return response.json().await.map_err(|error| describe_loss(&format!("sent an invalid body ({error})")));
+        }
         loop {
             let chunk = tokio::time::timeout(self.timeout(), response.chunk()).await;
             let chunk = chunk.map_err(|_| describe_loss("stopped answering"))?;

@@ -90,7 +90,7 @@ pub struct DestroyTenantRequest {
     pub id: String,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RewrapReport {
     /// The only master key that the key store needs from now on.
     pub master_key_id: String,
@@ -106,7 +106,7 @@ pub struct AdoptKeyStoreRequest {
     pub from: Option<String>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AdoptionReport {
     /// The only copy of the key store that commands write from now on.
     pub key_store: String,
@@ -160,10 +160,10 @@ impl Client {
     }
 
     pub async fn rewrap_tenants(&self) -> Result<RewrapReport, ApiError> {
-        self.send_request(self.build_request(Method::POST, "/v1/master-key/rewrap")).await
+        self.follow_lines(self.build_request(Method::POST, "/v1/master-key/rewrap"), drop).await
     }
 
     pub async fn adopt_key_store(&self, request: &AdoptKeyStoreRequest) -> Result<AdoptionReport, ApiError> {
-        self.send_request(self.build_request(Method::POST, "/v1/key-store/adopt").json(request)).await
+        self.follow_lines(self.build_request(Method::POST, "/v1/key-store/adopt").json(request), drop).await
     }
 }

@@ -63,6 +63,10 @@ fn select_user_snapshots(snapshots: &[Snapshot]) -> Vec<&Snapshot> {
     snapshots.iter().filter(|snapshot| is_user_snapshot(snapshot)).collect()
 }
 
+fn has_prefix(snapshot: &Snapshot, prefix: &str) -> bool {
+    snapshot.name.starts_with(prefix) && is_backup_snapshot(&snapshot.name)
+}
+
 fn describe_change(subject: &str) -> BackupError {
     ApiError::new(ErrorKind::Conflict, format!("{subject} was deleted during its backup")).into()
 }
@@ -122,7 +126,7 @@ impl<'a> Job<'a> {
             Presence::Unconfirmed => return self.keep_missing_disk(false).await,
         };
         self.record.value.mark_present(self.clock.get_time().get_unix_seconds_ceiling());
-        let prefix = format!("backup-{target_id:08x}-");
+        let prefix = self.select_snapshot_prefix(target_id, &state).await?;
         let mut result = Ok(true);
         if self.is_current(&state) {
             self.record.value.cancel_transfer();
@@ -153,6 +157,25 @@ impl<'a> Job<'a> {
             return Ok(BackupResult::Incomplete);
         }
         self.delete_source_snapshots(&prefix, &mut state).await.map(|()| BackupResult::Complete)
+    }
+
+    /// Returns how the names of this target's snapshots of the disk begin. A copy of the target's bucket has the same
+    /// `target_id`, so the one that finds its base replaced by an unknown snapshot leaves that name to the other.
+    async fn select_snapshot_prefix(&mut self, target_id: u32, state: &SourceState) -> Result<String> {
+        let format_prefix = |record: &BackupRecord| format!("backup-{:08x}-", target_id ^ record.target_id_mask);
+        let (record, prefix) = (&self.record.value, format_prefix(&self.record.value));
+        let is_known = |snapshot: &Snapshot| {
+            Some(&snapshot.version) == record.pending_snapshot_id.as_ref()
+                || record.replicas.iter().any(|replica| replica.contents.contains_key(get_content_key(snapshot)))
+        };
+        let snapshots = Vec::from_iter(state.snapshots.iter().filter(|snapshot| has_prefix(snapshot, &prefix)));
+        if self.is_rebuilt || record.points.is_empty() || snapshots.is_empty() || snapshots.into_iter().any(is_known) {
+            return Ok(prefix);
+        }
+        tracing::warn!(disk = %self.key.name, prefix, "another target names its snapshots like this one");
+        self.record.value.target_id_mask = az::wrapping_cast(self.worker.environment.generate_random());
+        // This fails if another job of this target has replaced the base since the record was read.
+        self.save_record().await.map(|()| format_prefix(&self.record.value))
     }
 
     /// Returns `None` if the source answers that the disk does not exist, or that its name belongs to another one.
@@ -263,7 +286,7 @@ impl<'a> Job<'a> {
 
     /// Deletes this target's snapshots at the source, except the pending one and the newest one that a replica has.
     async fn delete_source_snapshots(&self, prefix: &str, state: &mut SourceState) -> Result<()> {
-        let is_own = |snapshot: &Snapshot| snapshot.name.starts_with(prefix) && is_backup_snapshot(&snapshot.name);
+        let is_own = |snapshot: &Snapshot| has_prefix(snapshot, prefix);
         let is_base = |snapshot: &&Snapshot| is_own(snapshot) && self.find_content(get_content_key(snapshot)).is_some();
         let base_id = state.snapshots.iter().rfind(is_base).map(|snapshot| snapshot.version.clone());
         let kept_ids = [base_id.as_ref(), self.record.value.pending_snapshot_id.as_ref()];

@@ -176,6 +176,9 @@ pub(crate) struct BackupRecord {
     /// Belongs to `pending_snapshot_id`.
     #[serde(default)]
     pub pending_capture: Option<Capture>,
+    /// XORed with the target's id in the names of this disk's source snapshots, once another target has used that id.
+    #[serde(default)]
+    pub target_id_mask: u32,
 }
 
 impl BackupRecord {

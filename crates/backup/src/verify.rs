@@ -16,10 +16,10 @@ use crate::record::Replica;
 use crate::replicas::{get_source_name, stream_replicas};
 use crate::restore::describe_missing_backup;
 use crate::source::parse_key;
-use crate::worker::{Outcome, Task, VerifyCursor, Worker};
+use crate::worker::{MAX_COMPARISON_COUNT, Outcome, Task, VerifyCursor, Worker};
 
-/// Leaves most of each host's jobs to the passes.
-const CONCURRENT_DISK_COUNT: usize = 8;
+/// This host reads all replicas itself, so further hosts do not raise the number of concurrent disks.
+const MAX_HOST_COUNT: usize = 4;
 const MAX_PROBLEM_COUNT: usize = 1000;
 
 pub(crate) async fn verify_backups(
@@ -39,7 +39,8 @@ pub(crate) async fn verify_backups(
             add_problem(report, &key.name, &reason);
         }
     };
-    worker.catalog.stream_records(name, None).for_each_concurrent(CONCURRENT_DISK_COUNT, verify_disk).await;
+    let concurrent_count = MAX_COMPARISON_COUNT * peers.list_hosts().await.len().clamp(1, MAX_HOST_COUNT);
+    worker.catalog.stream_records(name, None).for_each_concurrent(concurrent_count, verify_disk).await;
 
     let mut replicas = stream_replicas(&worker.engine, name);
     while let Some(info) = replicas.try_next().await? {

@@ -24,6 +24,8 @@ use crate::retention::Retention;
 use crate::source::Source;
 
 pub(crate) const MAX_JOB_COUNT: usize = 32;
+/// Comparisons have permits of their own. That of a small disk mostly waits for round trips.
+pub(crate) const MAX_COMPARISON_COUNT: usize = 64;
 /// A job starts no download after this long. It is below the 40 s at which an export would need a renewal.
 const JOB_DURATION: Duration = Duration::from_secs(20);
 /// A request is answered after this long, even if its job still waits or runs.
@@ -144,8 +146,11 @@ pub(crate) struct Worker {
     pub retention: Retention,
     pub max_replica_snapshot_count: u64,
     pub download_bytes: Semaphore,
+    /// Precedes `download_bytes`, so that comparisons do not fill its queue.
+    pub comparison_bytes: Semaphore,
     pub counters: ByteCounts,
     job_permits: Arc<Semaphore>,
+    comparison_permits: Arc<Semaphore>,
     disk_locks: Mutex<BTreeMap<DiskId, Weak<AsyncMutex<()>>>>,
     /// By `run_id` and disk.
     pending_jobs: Mutex<BTreeMap<(u64, BackupKey), PendingJob>>,
@@ -162,7 +167,9 @@ impl Worker {
             engine,
             environment,
             download_bytes: Semaphore::new(MAX_DOWNLOAD_BYTES),
+            comparison_bytes: Semaphore::new(MAX_DOWNLOAD_BYTES),
             counters: ByteCounts::default(),
+            comparison_permits: Arc::new(Semaphore::new(MAX_COMPARISON_COUNT)),
             job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
             disk_locks: Mutex::default(),
             pending_jobs: Mutex::default(),
@@ -197,7 +204,9 @@ impl Worker {
         let mut result = match pending_job {
             Some(job) => job.result,
             None => {
-                let admit = async { (self.lock_disk(id).await, self.job_permits.clone().acquire_owned().await) };
+                let permits =
+                    if matches!(task, Task::Verify(_)) { &self.comparison_permits } else { &self.job_permits };
+                let admit = async { (self.lock_disk(id).await, permits.clone().acquire_owned().await) };
                 let Ok(guards) = timeout(JOB_DURATION, admit).await else { return Ok(repetition) };
                 if self.engine.is_draining() {
                     return Err(EngineError::Conflict(format!("host {} is draining", self.host_name)).into());
@@ -222,6 +231,7 @@ impl Worker {
 
     pub async fn wait_for_jobs(&self) {
         drop(self.job_permits.acquire_many(az::strict_cast(MAX_JOB_COUNT)).await);
+        drop(self.comparison_permits.acquire_many(az::strict_cast(MAX_COMPARISON_COUNT)).await);
     }
 
     async fn run_task(&self, key: BackupKey, task: Task, clock: RunningClock) -> JobResult {

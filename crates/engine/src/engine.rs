@@ -288,6 +288,7 @@ impl Engine {
             state: GcState::new(&config.gc),
         });
         let fsck = Fsck {
+            permits: Default::default(),
             deleter: collector.deleter.clone(),
             index: index.clone(),
             gate: gate.clone(),
@@ -405,7 +406,7 @@ impl Engine {
         // Deleting is slow after throttling, and guests wait for a restart. The log's watchers finish what is left.
         let clean_up = self.recoverer.clean_up_own_log(log_id, &descriptor);
         let save_cache = saved_cache::save_cache(&self.fetcher, log_id, &descriptor);
-        let return_grants = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.quotas.return_grants());
+        let return_grants = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.quotas.shut_down());
         _ = tokio::join!(save_cache, return_grants, tokio::time::timeout(CLEAN_UP_TIMEOUT, clean_up));
         _ = tokio::time::timeout(CLEAN_UP_TIMEOUT, self.collector.store_pending_work()).await;
         self.supervisor.stop_tasks();
@@ -488,7 +489,7 @@ impl Engine {
 
     /// Moves the bucket to format 6, and keeps `report` up to date. Fails while a host of an earlier release runs.
     pub async fn finalize_bucket(&self, report: &Mutex<FinalizeReport>) -> Result<()> {
-        Finalizer { manager: &self.manager, report }.finalize_bucket().await
+        Finalizer { manager: &self.manager, tenants: &self.tenants, report }.finalize_bucket().await
     }
 
     /// Deletes the pins at `pin_keys`, which [`Self::check_disks`] has reported as belonging to no head. Reads every head,

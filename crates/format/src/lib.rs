@@ -75,7 +75,7 @@ pub use object::{
 pub use pack::{Location, PackBuilder, decode_frame, decode_pack_entry};
 pub use page::{StoredPage, decode_page, encode_page};
 pub use peer_message::{decode_peer_message, encode_peer_message};
-pub use quota::{Account, QuotaAmount, QuotaGrant, QuotaLedger};
+pub use quota::{Account, QUOTAS_PREFIX, QuotaAmount, QuotaGrant, QuotaLedger};
 pub use record::{Dictionary, Record, RecordDecoder, RecordWindow};
 pub use run::{Directory, RunLayout, RunRef, RunUsage, Spread, WINDOW_CHUNK_COUNT};
 pub use section::{Codec, CompressedPayload, FormatError, get_section_key_id};

@@ -6,6 +6,8 @@ use std::ops::{Add, AddAssign, Sub};
 
 use crate::{DiskName, TenantName};
 
+pub const QUOTAS_PREFIX: &str = "quotas/";
+
 /// The disks that a quota or a bill covers.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Account {
@@ -26,8 +28,8 @@ impl Account {
 
     pub fn format_ledger_key(&self) -> String {
         match self {
-            Self::Prefix(prefix) => format!("quotas/{prefix}.prefix"),
-            Self::Tenant(name) => format!("quotas/{name}.tenant"),
+            Self::Prefix(prefix) => format!("{QUOTAS_PREFIX}{prefix}.prefix"),
+            Self::Tenant(name) => format!("{QUOTAS_PREFIX}{name}.tenant"),
         }
     }
 }
@@ -108,7 +110,7 @@ pub struct QuotaGrant {
 pub struct QuotaLedger {
     /// Makes each body and therefore each ETag unique.
     pub nonce: u64,
-    /// Tells this ledger from a lost one that it has replaced.
+    /// Tells this ledger from a lost or reset one that it has replaced.
     pub id: u64,
     pub settled: QuotaAmount,
     /// The wrapping sum of all additions to `settled`.

@@ -82,6 +82,8 @@ pub struct TenantMarker {
     pub is_destroyed: bool,
     /// The `disabled_at` of a record without a revision that an `enable` has replaced. It identifies copies of that record.
     pub ended_disabled_at: Option<u64>,
+    /// The state was set once release 0.5.0 could no longer run, so every record without a revision is older.
+    pub is_migrated: bool,
 }
 
 impl TenantMarker {

@@ -11,6 +11,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 use wakedisk_engine::{Metric, MetricKind, RecordDurations};
 
 pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -66,6 +67,7 @@ pub struct Metrics {
     pub suppressed_audit_lines: Counter,
     pub resumptions: Counter,
     pub refused_resumptions: Counter,
+    started_at: Instant,
     shards: Vec<Arc<GuestCounters>>,
     next_shard_index: AtomicUsize,
 }
@@ -80,6 +82,7 @@ impl Metrics {
             suppressed_audit_lines: Counter::default(),
             resumptions: Counter::default(),
             refused_resumptions: Counter::default(),
+            started_at: Instant::now(),
             shards: (0..SHARD_COUNT).map(|_| Arc::default()).collect(),
             next_shard_index: AtomicUsize::new(0),
         }
@@ -96,6 +99,8 @@ impl Metrics {
             let total: u64 = self.shards.iter().map(|shard| shard.0[index].load(Ordering::Relaxed)).sum();
             Metric::from_count(name, help, total)
         }));
+        let uptime = self.started_at.elapsed().as_secs_f64();
+        samples.push(Metric::from_gauge("uptime_seconds", "Time since this process began its counters", uptime));
         let mut registry = Registry::with_prefix(PREFIX);
         registry.register("flush_duration_seconds", "Latency of guest flushes", self.flush_duration.clone());
         registry.register(

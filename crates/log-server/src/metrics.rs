@@ -68,7 +68,7 @@ impl Metrics {
             ("index_bytes", "Memory of the batches' indexes", journal.get_memory_size() as u64),
             ("streams", "Stored streams", status.stream_count),
             ("open_streams", "Streams that accept appends, and that hosts use", status.open_stream_count),
-            ("damaged_streams", "Streams that lacked a synced batch at the start", status.damaged_stream_count),
+            ("damaged_streams", "Streams that lacked a synced batch at the start", journal.initial_damaged_count),
             (
                 "credential_reload_failing",
                 "1 if the token or TLS files have changed but are invalid",

@@ -278,3 +278,15 @@ async fn a_bucket_whose_versioning_status_is_forbidden_does_not_count_as_unversi
         "{result:?}"
     );
 }
+
+/// The store gives new objects no version, as S3 does once versioning is suspended.
+#[tokio::test]
+async fn a_bucket_whose_versioning_is_suspended_counts_as_versioned() {
+    let fixture = start_fixture(|request, _, response| {
+        if request.uri.query().is_some_and(|query| query.starts_with("versioning")) {
+            let document = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>";
+            *response = Response::new(document.to_owned());
+        }
+    });
+    assert_eq!(fixture.await.backend.test_versioning("probe").await, Ok(true));
+}

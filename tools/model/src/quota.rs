@@ -26,12 +26,16 @@ pub enum Rule {
     CreditOnlySameCount,
     /// A credit is dropped if its swap may have landed.
     CreditOnlyOnce,
+    /// A host that has run without the quota resets the ledger, which then admits nothing before a later count.
+    ResetAfterUnlimitedUse,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct QuotaModel {
     /// In disks, and below 4.
     pub limit: u8,
+    /// The first host starts without the quota, and gets it later.
+    pub has_unlimited_host: bool,
     pub removed_rule: Option<Rule>,
 }
 
@@ -55,6 +59,7 @@ struct Count {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Host {
     has_crashed: bool,
+    is_unlimited: bool,
     /// In the ledger.
     grant: u8,
     completed: u8,
@@ -70,6 +75,9 @@ pub struct State {
     settled: u8,
     settled_total: u8,
     count_id: u8,
+    needs_count: bool,
+    /// A disk was admitted beyond the limit while all hosts had the quota.
+    has_excess: bool,
 }
 
 impl State {
@@ -85,6 +93,8 @@ impl State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Admit(usize),
+    CreateUnlimited(usize),
+    LoadQuota,
     Commit(usize),
     Delete(usize),
     Settle,
@@ -100,13 +110,20 @@ impl Model for QuotaModel {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let mut state = State::default();
+        state.hosts[0].is_unlimited = self.has_unlimited_host;
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (index, host) in state.hosts.iter().enumerate() {
             if host.has_crashed {
                 actions.push((index, Step::ExpireGrant));
+                continue;
+            } else if host.is_unlimited {
+                actions.extend(
+                    (0..DISK_COUNT).map(Step::CreateUnlimited).chain([Step::LoadQuota]).map(|step| (index, step)),
+                );
                 continue;
             }
             let credits = [false, true].map(|is_response_lost| Step::Credit { is_response_lost });
@@ -121,10 +138,23 @@ impl Model for QuotaModel {
         let has_rule = |rule| self.removed_rule != Some(rule);
         let bound = state.settled + state.hosts.iter().map(|host| host.grant).sum::<u8>();
         match step {
-            Step::Admit(disk) if state.disks[disk] == Disk::Absent && bound < self.limit => {
+            Step::Admit(disk) if state.disks[disk] == Disk::Absent && bound < self.limit && !state.needs_count => {
+                let running = (0..HOST_COUNT).filter(|other| !state.hosts[*other].has_crashed);
+                let usage = state.count_disks(Disk::Live)
+                    + running.map(|other| state.count_disks(Disk::Admitted(other))).sum::<u8>();
+                state.has_excess |= usage >= self.limit && !state.hosts[0].is_unlimited;
                 state.disks[disk] = Disk::Admitted(index);
                 host.grant += u8::from(has_rule(Rule::GrantBeforeSwap));
                 host.completed += u8::from(!has_rule(Rule::SettleAfterSwap));
+            }
+            Step::CreateUnlimited(disk) if state.disks[disk] == Disk::Absent => state.disks[disk] = Disk::Live,
+            Step::LoadQuota => {
+                host.is_unlimited = false;
+                if has_rule(Rule::ResetAfterUnlimitedUse) {
+                    (state.needs_count, state.settled) = (true, 0);
+                    // They belong to the previous `id` of the ledger.
+                    state.hosts.iter_mut().for_each(|other| other.count = None);
+                }
             }
             Step::Commit(disk) if state.disks[disk] == Disk::Admitted(index) => {
                 state.disks[disk] = Disk::Live;
@@ -149,7 +179,7 @@ impl Model for QuotaModel {
             Step::ContinueCount => match host.count.take()? {
                 Count { base_total, next_index: DISK_COUNT, usage } => {
                     let added = if has_rule(Rule::AddSettledSinceCount) { state.settled_total - base_total } else { 0 };
-                    (state.settled, state.count_id) = (usage + added, state.count_id + 1);
+                    (state.settled, state.count_id, state.needs_count) = (usage + added, state.count_id + 1, false);
                 }
                 count @ Count { next_index, usage, .. } => {
                     let usage = usage + u8::from(state.disks[next_index] == Disk::Live);
@@ -169,7 +199,9 @@ impl Model for QuotaModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(QUOTA_IS_KEPT, |model: &Self, state: &State| state.count_disks(Disk::Live) <= model.limit),
+            Property::always(QUOTA_IS_KEPT, |model: &Self, state: &State| {
+                !state.has_excess && (model.has_unlimited_host || state.count_disks(Disk::Live) <= model.limit)
+            }),
             Property::sometimes(QUOTA_IS_REUSED, |model: &Self, state: &State| {
                 state.count_disks(Disk::Live) == model.limit && state.count_disks(Disk::Deleted) > 0
             }),

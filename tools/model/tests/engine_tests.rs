@@ -496,6 +496,7 @@ fn maps_each_rule_of_quota_to_an_engine_test() {
         AddSettledSinceCount: "rules::quotas::count_includes_a_disk_that_was_settled_after_its_listing",
         CreditOnlySameCount: "rules::quotas::deletion_that_a_count_has_seen_is_not_credited_again",
         CreditOnlyOnce: "rules::quotas::credit_whose_response_is_lost_is_not_repeated",
+        ResetAfterUnlimitedUse: "rules::quotas::disks_that_were_added_without_the_quota_count_once_it_is_back",
     }
 }
 

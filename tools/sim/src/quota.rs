@@ -54,28 +54,25 @@ impl AccountQuota {
         [(self.account.clone(), quota)].into()
     }
 
-    /// Returns the usage, and the number of undeletes' reservations that are not linked. Such a reservation is no disk,
-    /// and becomes one only through a request that has a permit. A count includes it only if it has an index entry.
-    fn count_usage(&self) -> (QuotaAmount, u64) {
-        let (heads, mut usage, mut unlinked_count) = (self.heads.lock(), QuotaAmount::ZERO, 0);
+    /// An undelete's reservation that is not linked is no disk, and becomes one only through a request that has a permit.
+    fn count_usage(&self) -> QuotaAmount {
+        let (heads, mut usage) = (self.heads.lock(), QuotaAmount::ZERO);
         for (key, head) in heads.iter().filter(|(key, head)| self.account.contains(&key.name, head.get_tenant_name())) {
             let is_linked = |source| heads.get(source).is_some_and(|source| source.destination.as_ref() == Some(key));
             match (head.state, &head.reservation) {
                 (DiskState::Creating, Some(Reservation::Fork)) => {}
-                (DiskState::Creating, Some(Reservation::Undelete { source })) if !is_linked(source) => {
-                    unlinked_count += 1
-                }
+                (DiskState::Creating, Some(Reservation::Undelete { source })) if !is_linked(source) => {}
                 (DiskState::Creating | DiskState::Live, _) => usage += QuotaAmount::from_disk(head.size),
                 _ => {}
             }
         }
-        (usage, unlinked_count)
+        usage
     }
 
     /// Checks the usage after `head` was stored at `key`.
     pub fn check_head(&self, key: DiskKey, head: Head) -> anyhow::Result<()> {
         self.heads.lock().insert(key, head);
-        let (usage, _) = self.count_usage();
+        let usage = self.count_usage();
         ensure!(usage.is_within(self.limit), "the usage {usage:?} of {} exceeds {:?}", self.account, self.limit);
         Ok(())
     }
@@ -85,7 +82,7 @@ impl AccountQuota {
 pub async fn check_free_quota(world: &Arc<World>) {
     let Some(quota) = &world.quota else { return };
     let limit = QuotaAmount { size: u64::MAX, ..quota.limit };
-    let (account, (usage, unlinked_count)) = (quota.account.clone(), quota.count_usage());
+    let (account, usage) = (quota.account.clone(), quota.count_usage());
     let free_count = (limit - usage).disk_count;
     let fill_quota = async move |engine: Arc<Engine>| {
         engine.quotas.set_limits([(account.clone(), limit)].into());
@@ -97,9 +94,6 @@ pub async fn check_free_quota(world: &Arc<World>) {
         for index in 0..free_count {
             while let Err(error) = begin_import(index).await {
                 ensure!(matches!(error, EngineError::QuotaExceeded(_)), error);
-                if index + unlinked_count >= free_count {
-                    return Ok(());
-                }
                 sleep(Duration::from_secs(10)).await;
             }
         }

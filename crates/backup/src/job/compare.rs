@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use wakedisk_api::{ByteRange, ChangeQuery, ImageExport, RangeDigest, Snapshot, is_backup_snapshot};
 use wakedisk_engine::EngineError;
 
@@ -85,7 +85,11 @@ impl Job<'_> {
             return Err(describe_difference(format!("in its size: {} instead of {}", local.size, remote.size)));
         }
         let compare_range = |range: Range<u64>| async move {
-            let _permit = self.worker.download_bytes.acquire_many(az::strict_cast(RANGE_SIZE)).await;
+            let (worker, size) = (self.worker, az::strict_cast(range.end - range.start));
+            let Ok(_share) = timeout_at(self.deadline, worker.comparison_bytes.acquire_many(size)).await else {
+                return Ok(None);
+            };
+            let _permit = worker.download_bytes.acquire_many(size).await;
             let compute_local = async {
                 let data = self.worker.engine.open_export(&local.id).await?.read_ranges(vec![range.clone()]).await?;
                 Ok::<_, EngineError>(self.worker.environment.run_blocking(move || RangeDigest::compute(&data)).await)
@@ -93,13 +97,18 @@ impl Job<'_> {
             let (actual, expected) =
                 futures::join!(compute_local, self.source.get_range_digest(&remote.id, ByteRange::from(range.clone())));
             self.counts.add(range.end - range.start, 0);
-            if actual? == expected? { Ok(range.end) } else { Err(describe_difference(format!("in bytes {range:?}"))) }
+            if actual? == expected? {
+                Ok(Some(range.end))
+            } else {
+                Err(describe_difference(format!("in bytes {range:?}")))
+            }
         };
         while *offset < local.size {
             let (ranges, page_end) = self.list_data_ranges(remote, local, *offset).await?;
             let mut results = stream::iter(ranges).map(compare_range).buffered(CONCURRENT_RANGE_COUNT).boxed();
             while let Some(end) = results.next().await {
-                *offset = end?;
+                let Some(end) = end? else { return Ok(false) };
+                *offset = end;
                 if Instant::now() >= self.deadline {
                     return Ok(false);
                 }

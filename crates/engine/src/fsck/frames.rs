@@ -127,9 +127,9 @@ impl Checker<'_> {
         keys: Option<DiskKeys>,
         frames: Vec<(Location, Masks)>,
     ) -> (FrameFindings, Option<PackId>) {
-        let _read_permit = self.read_permits.acquire().await;
+        let _read_permit = self.fsck.permits.reads.acquire().await;
         let (entries, _reservation) = self.fsck.packs.reader.read_coalesced_range(DATA_REQUESTER, &frames).await;
-        let _decode_permit = self.decode_permits.acquire().await;
+        let _decode_permit = self.fsck.permits.decodes.acquire().await;
         let incomplete_pack = entries.iter().any(Result::is_err).then_some(frames[0].0.pack);
         (
             self.fsck.environment.run_blocking(move || verify_entries(keys.as_ref(), &frames, &entries)).await,

@@ -111,15 +111,27 @@ impl FsckReport {
     }
 }
 
+/// Bounds the memory of all checks of a host together. A backup's verification runs one for each disk.
+pub(crate) struct CheckPermits {
+    disks: Semaphore,
+    reads: Semaphore,
+    decodes: Semaphore,
+}
+
+impl Default for CheckPermits {
+    fn default() -> Self {
+        let [disks, reads, decodes] =
+            [CONCURRENT_DISK_COUNT, MAX_CONCURRENT_READS, MAX_CONCURRENT_DECODES].map(Semaphore::new);
+        Self { disks, reads, decodes }
+    }
+}
+
 struct Checker<'a> {
     fsck: &'a Fsck,
     /// Has its own cache, so that it reads each page of snapshots from the store.
     heads: Arc<HeadStore>,
     is_data_verified: bool,
     is_index_repaired: bool,
-    disk_permits: Semaphore,
-    read_permits: Semaphore,
-    decode_permits: Semaphore,
     /// Runs that are checked or being checked. Snapshots, forks and repeated attempts share most of theirs.
     run_cells: BoundedMap<RunRef, RunCell>,
     /// The usage checksums of pages that have passed every check.
@@ -193,7 +205,7 @@ impl Checker<'_> {
                 }
             };
             self.findings.lock().add_head(&stored);
-            let _permits = self.disk_permits.acquire_many(count_permits(&stored.head)).await;
+            let _permits = self.fsck.permits.disks.acquire_many(count_permits(&stored.head)).await;
             let (report, index_problem) =
                 futures::join!(self.check_stable_head(stored.clone()), self.check_entries(row, &stored, false));
             if index_problem.is_none() && !self.is_index_repaired && self.fsck.index.is_complete() {
@@ -419,7 +431,7 @@ impl Checker<'_> {
             // A listing can be corrupted or older than the pack, and one that failed is empty.
             if inventory.get(&pack).is_none_or(|size| *size < end) {
                 checks.push(async move {
-                    let _permit = self.read_permits.acquire().await;
+                    let _permit = self.fsck.permits.reads.acquire().await;
                     self.fsck.packs.reader.check_pack_size(REQUESTER, pack, end).boxed().await.is_err().then_some(pack)
                 });
             }
@@ -430,6 +442,7 @@ impl Checker<'_> {
 
 /// Checks a bucket, alone or as one of several hosts.
 pub struct Fsck {
+    pub(crate) permits: CheckPermits,
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) store: Arc<Store>,
@@ -450,9 +463,6 @@ impl<'a> Checker<'a> {
             heads: fsck.heads.clone_without_cache(),
             is_data_verified: options.is_data_verified,
             is_index_repaired: options.is_index_repaired,
-            disk_permits: Semaphore::new(CONCURRENT_DISK_COUNT),
-            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            decode_permits: Semaphore::new(MAX_CONCURRENT_DECODES),
             run_cells: create_bounded_map(MAX_REMEMBERED_RUN_COUNT),
             intact_pages: create_bounded_map(MAX_REMEMBERED_PAGE_COUNT),
             ancestor_inventories: create_bounded_map(MAX_REMEMBERED_ANCESTOR_COUNT),

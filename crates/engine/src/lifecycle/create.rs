@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use wakedisk_block::SECTOR_SIZE;
-use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MAX_DISK_SIZE, QuotaAmount, TenantName};
+use wakedisk_format::{DiskKey, DiskName, DiskState, DiskTenant, Head, Labels, MAX_DISK_SIZE, TenantName};
 use wakedisk_store::{Class, Environment};
 
 use super::{DiskManager, check_labels};
@@ -268,8 +268,8 @@ impl DiskManager {
     pub async fn create_disk_with(&self, name: &DiskName, specification: DiskSpecification) -> Result<Creation> {
         check_disk_size(specification.size)?;
         check_labels(&specification.labels)?;
-        let (admission, amount) = (Admission::new(&self.quotas, name), QuotaAmount::from_disk(specification.size));
-        let result = match admission.reserve_amount(specification.tenant.as_ref(), amount).await {
+        let admission = Admission::new(&self.quotas, name);
+        let result = match admission.reserve_disk(specification.tenant.as_ref(), specification.size).await {
             Ok(()) => self.creator.create_live_head(name, &specification).await,
             // A repeated request needs no quota.
             Err(error @ EngineError::QuotaExceeded(_)) => {

@@ -16,6 +16,7 @@ use super::DiskManager;
 use crate::bucket::{AuditedKey, FormatStage, IdScan, KeyRange, PinStore, StoredHead, scan_pages};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::find_interrupted_attachment;
+use crate::tenants::TenantAdmin;
 use crate::util::reread::read_until_confirmed;
 
 const REQUESTER: Requester = Requester { class: Class::Scan, owner: 1 };
@@ -40,6 +41,7 @@ pub struct FinalizeReport {
 #[derive(Clone, Copy)]
 pub(crate) struct Finalizer<'a> {
     pub manager: &'a DiskManager,
+    pub tenants: &'a TenantAdmin,
     pub report: &'a Mutex<FinalizeReport>,
 }
 
@@ -65,6 +67,7 @@ impl<'a> Finalizer<'a> {
         // Each later undelete writes its references.
         let (heads, index) = (&self.manager.heads, &self.manager.index);
         IdScan { heads, index, are_heads_listed: true }.mark_duplicates(true).await?;
+        self.tenants.migrate_markers().await?;
         gate.advance_stage(FormatStage::Format6).await
     }
 

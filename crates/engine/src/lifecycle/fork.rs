@@ -256,8 +256,7 @@ impl ForkCreation {
     async fn admit_fork(&self, parent: Option<&DiskTenant>, size: u64) -> Result<Option<DiskTenant>> {
         let tenant = self.manager.creator.resolve_tenant(self.specification.tenant.as_ref(), Some(parent));
         let tenant = run_until_request_end(tenant).await??;
-        let reserve =
-            self.admission.reserve_amount(tenant.as_ref().map(|tenant| &tenant.name), QuotaAmount::from_disk(size));
+        let reserve = self.admission.reserve_disk(tenant.as_ref().map(|tenant| &tenant.name), size);
         reserve.boxed().await.map(|()| tenant)
     }
 

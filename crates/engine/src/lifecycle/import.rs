@@ -10,8 +10,7 @@ use futures::FutureExt;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 use wakedisk_format::{
-    BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, QuotaAmount,
-    TenantName,
+    BLOCK_SIZE, DiskId, DiskName, DiskState, DiskTenant, GcEntry, Head, ManifestRef, PackId, PackPosition, TenantName,
 };
 use wakedisk_store::{Class, Requester};
 
@@ -68,7 +67,7 @@ impl DiskManager {
         check_disk_size(size)?;
         let tenant = self.creator.resolve_tenant(tenant, None).await?;
         let admission = Admission::new(&self.quotas, name);
-        admission.reserve_amount(tenant.as_ref().map(|tenant| &tenant.name), QuotaAmount::from_disk(size)).await?;
+        admission.reserve_disk(tenant.as_ref().map(|tenant| &tenant.name), size).await?;
         let claim_name = || async {
             let head = protocol::head::begin_import(self.creator.build_empty_head(size), tenant.clone());
             let (id, stored) = (head.id, self.creator.claim_name(name, head).await?);

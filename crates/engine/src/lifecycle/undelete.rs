@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head, QuotaAmount};
+use wakedisk_format::{DiskId, DiskKey, DiskName, DiskState, Head};
 use wakedisk_store::Class;
 
 use super::DiskManager;
@@ -264,9 +264,7 @@ impl Undelete {
         };
         check_head_tenant(&found.key, &found.head)?;
         if found.head.state == DiskState::SoftDeleted {
-            self.admission
-                .reserve_amount(found.head.get_tenant_name(), QuotaAmount::from_disk(found.head.size))
-                .await?;
+            self.admission.reserve_disk(found.head.get_tenant_name(), found.head.size).await?;
         }
         let (mut current, mut is_outdated) = (found.clone(), false);
         // Another disk may have taken the key of a lost head.

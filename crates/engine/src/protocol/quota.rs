@@ -29,6 +29,11 @@ pub(crate) fn replace_grant(ledger: &mut QuotaLedger, grant: QuotaGrant) {
     ledger.grants.extend((grant.amount != QuotaAmount::ZERO).then_some(grant));
 }
 
+/// Rule `ResetAfterUnlimitedUse`: nothing is admitted before a count that begins later. `id` is random.
+pub(crate) fn reset_ledger(ledger: QuotaLedger, id: u64) -> QuotaLedger {
+    QuotaLedger { id, grants: ledger.grants, ..QuotaLedger::default() }
+}
+
 /// What deletions have removed since a version of the ledger with `count_id` was read.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Credit {

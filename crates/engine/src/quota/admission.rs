@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use wakedisk_format::{DiskName, DiskState, Head, QuotaAmount, TenantName};
+use wakedisk_store::Class;
 
 use super::Quotas;
 use super::keeper::{Keeper, Permit};
@@ -39,9 +40,37 @@ impl Admission {
 
     /// Lets the operation add `amount` in total. Sends no request unless the disk has a quota.
     pub async fn reserve_amount(&self, tenant: Option<&TenantName>, amount: QuotaAmount) -> Result<()> {
+        self.acquire_permits(tenant, amount, false).await
+    }
+
+    /// Like [`Self::reserve_amount`] for a new disk of `size` bytes. That cancels an unfinished import of its name, so it
+    /// takes that import's share if it needs it.
+    pub async fn reserve_disk(&self, tenant: Option<&TenantName>, size: u64) -> Result<()> {
+        let (heads, requester, amount) =
+            (&self.quotas.services.heads, Class::Control.into(), QuotaAmount::from_disk(size));
+        let refusal = match self.reserve_amount(tenant, amount).await {
+            Err(error @ EngineError::QuotaExceeded(_)) => error,
+            result => return result,
+        };
+        let replace_import = async {
+            let is_import = |head: &Head| head.state == DiskState::Creating && head.reservation.is_none();
+            let newest = heads.read_newest_head(requester, &self.name).await?;
+            let import = newest.filter(|stored| is_import(&stored.head) && stored.head.get_tenant_name() == tenant);
+            let mut import = import.ok_or(refusal)?;
+            // A request that is refused anyway leaves the import running.
+            self.reserve_amount(tenant, amount - QuotaAmount::from_disk(import.head.size)).await?;
+            while is_import(&import.head) {
+                import = heads.end_creation(requester, &import).await?;
+            }
+            self.acquire_permits(tenant, amount, true).await
+        };
+        run_until_request_end(Box::pin(replace_import)).await?
+    }
+
+    async fn acquire_permits(&self, tenant: Option<&TenantName>, amount: QuotaAmount, needs_count: bool) -> Result<()> {
         let mut permits = Vec::new();
         for (keeper, shortfall) in self.find_shortfalls(tenant, amount) {
-            permits.push(run_until_request_end(keeper.acquire_permit(shortfall)).await??);
+            permits.push(run_until_request_end(keeper.acquire_permit(shortfall, needs_count)).await??);
         }
         self.permits.lock().extend(permits.into_iter().map(Permit::mark_in_use));
         Ok(())

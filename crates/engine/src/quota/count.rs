@@ -9,20 +9,28 @@ use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST, Requester};
 use super::QuotaServices;
 use crate::bucket::{KeyRange, scan_pages};
 use crate::error::{EngineError, Result};
+use crate::protocol::soft_deletion::LinkState;
 
 const REQUESTER: Requester = Requester { class: Class::Scan, owner: 1 };
 const CONCURRENT_PAGE_COUNT: usize = 4;
 const CONCURRENT_READ_COUNT: usize = 256;
 
-/// An import counts from its start, and so does an undelete. A grant covers the reservation of any other disk.
+/// An import counts from its start, and an undelete from its link. A grant covers any other reservation.
 async fn measure_head(services: &QuotaServices, account: &Account, key: DiskKey) -> Result<QuotaAmount> {
-    let head = match services.heads.read_existing_head(REQUESTER, &key).await {
+    let stored = match services.heads.read_existing_head(REQUESTER, &key).await {
         Err(EngineError::Damaged(_)) => return Ok(QuotaAmount::from_disk(0)),
-        stored => stored?.head,
+        stored => stored?,
     };
-    let is_counted = match head.state {
-        DiskState::Creating => head.reservation != Some(Reservation::Fork),
-        state => state == DiskState::Live,
+    let head = &stored.head;
+    let is_counted = match (head.state, &head.reservation) {
+        (DiskState::Creating, Some(Reservation::Undelete { .. })) => {
+            match Box::pin(services.heads.read_link(REQUESTER, &stored)).await {
+                Err(EngineError::Damaged(_)) => true,
+                link => matches!(link?, Some((_, LinkState::Linked))),
+            }
+        }
+        (DiskState::Creating, reservation) => reservation.is_none(),
+        (state, _) => state == DiskState::Live,
     };
     let is_counted = is_counted && account.contains(&key.name, head.get_tenant_name());
     Ok(if is_counted { QuotaAmount::from_disk(head.size) } else { QuotaAmount::ZERO })

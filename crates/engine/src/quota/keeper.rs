@@ -6,21 +6,23 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use wakedisk_format::{Account, QuotaAmount, QuotaLedger};
 
 use super::QuotaServices;
 use super::count::count_usage;
 use super::ledger_store::{StoredLedger, SwapConflict, read_ledger, swap_ledger};
-use super::round::{Plan, RETRY_INTERVAL, Request, Round, Sightings, Verdict};
+use super::round::{Plan, RETRY_INTERVAL, Request, Round, Sightings, UNDECIDED_DURATION, Verdict};
 use crate::error::{EngineError, Result};
 use crate::protocol::quota::{Count, Credit};
 
 /// A surplus is used for this long, and a grant is renewed at this age.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
-/// A swap whose operation was abandoned may land for this long.
-const UNDECIDED_DURATION: Duration = Duration::from_secs(15);
 /// The owner of a grant looks for a recall at this interval.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A surplus is used for this long after a request has found its grant in the ledger. The first count of a ledger waits as
+/// long, so that the grants of a lost one have ended or been stored again.
+const SURPLUS_LEASE: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type Waiter = (Request, oneshot::Sender<Result<Permit>>);
@@ -35,9 +37,11 @@ struct State {
     surplus: QuotaAmount,
     in_flight: QuotaAmount,
     completed: QuotaAmount,
-    /// The boot time before the latest swap, and the `recall_id` that it has answered.
+    /// The boot time before the latest swap, and before the latest request that has shown its result to be current.
     swapped_at: Duration,
-    recall_id: u64,
+    confirmed_at: Duration,
+    /// The ledger's `id` and `recall_id` after that swap.
+    swapped_ids: (u64, u64),
     credit: Credit,
     waiters: Vec<Waiter>,
     /// The latest count of this process, with its start.
@@ -52,6 +56,8 @@ pub(super) struct Keeper {
     services: Arc<QuotaServices>,
     account: Account,
     owner_id: u64,
+    /// Cancelled once the ledger reflects what this process has added without this quota.
+    is_reset: CancellationToken,
     state: Mutex<State>,
     /// Signals a new waiter or a finished count.
     work_added: Notify,
@@ -100,9 +106,9 @@ impl Drop for Permit {
 }
 
 impl Keeper {
-    pub fn new(services: Arc<QuotaServices>, account: Account) -> Arc<Self> {
+    pub fn new(services: Arc<QuotaServices>, account: Account, is_reset: CancellationToken) -> Arc<Self> {
         let owner_id = services.environment.generate_random();
-        Arc::new(Self { services, account, owner_id, state: Mutex::default(), work_added: Notify::new() })
+        Arc::new(Self { services, account, owner_id, is_reset, state: Mutex::default(), work_added: Notify::new() })
     }
 
     pub fn set_limit(&self, limit: QuotaAmount) {
@@ -139,16 +145,19 @@ impl Keeper {
         self.services.environment.get_boot_time() >= state.swapped_at + RENEWAL_INTERVAL
     }
 
-    pub async fn acquire_permit(self: &Arc<Self>, amount: QuotaAmount) -> Result<Permit> {
+    /// With `needs_count`, a refusal follows a count, however large the account is.
+    pub async fn acquire_permit(self: &Arc<Self>, amount: QuotaAmount, needs_count: bool) -> Result<Permit> {
+        self.is_reset.cancelled().await;
         self.services.gate.require_format_5("a quota on disks or their size").await?;
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if amount.is_within(state.surplus) && !self.is_renewal_due(&state) {
+            let is_confirmed = self.services.environment.get_boot_time() < state.confirmed_at + SURPLUS_LEASE;
+            if amount.is_within(state.surplus) && is_confirmed && !self.is_renewal_due(&state) {
                 state.surplus = state.surplus - amount;
                 return Ok(self.create_permit(&mut state, amount));
             }
-            state.waiters.push((Request { amount, arrived_at: Instant::now() }, sender));
+            state.waiters.push((Request { amount, needs_count, arrived_at: Instant::now() }, sender));
             self.start_task(&mut state);
         }
         self.work_added.notify_one();
@@ -183,7 +192,7 @@ impl Keeper {
         }
     }
 
-    /// A process with a surplus swaps only to renew it or after a recall, which spares the ledger of a busy account.
+    /// A process with a surplus swaps only to renew it, or after a recall, reset or loss, which spares the ledger of a busy account.
     async fn is_swap_due(&self) -> bool {
         {
             let state = self.state.lock();
@@ -192,10 +201,18 @@ impl Keeper {
                 return true;
             }
         }
-        let stored = read_ledger(&self.services, &self.account).await.ok();
+        let sent_at = self.services.environment.get_boot_time();
+        let stored = read_ledger(&self.services, &self.account.format_ledger_key()).await.ok();
         let mut state = self.state.lock();
+        let is_current = stored.as_ref().is_some_and(|stored| {
+            let QuotaLedger { id, recall_id, grants, .. } = &stored.ledger;
+            (*id, *recall_id) == state.swapped_ids && grants.iter().any(|grant| grant.owner_id == self.owner_id)
+        });
         state.stored = stored;
-        state.stored.as_ref().is_none_or(|stored| stored.ledger.recall_id != state.recall_id)
+        if is_current {
+            state.confirmed_at = sent_at;
+        }
+        !is_current
     }
 
     /// Takes all that the next swap reports. No surplus is used until it has returned.
@@ -232,13 +249,13 @@ impl Keeper {
     }
 
     async fn store_round(&self, mut round: Round) -> Result<Plan> {
-        let environment = &self.services.environment;
+        let (environment, key) = (&self.services.environment, &self.account.format_ledger_key());
         let (mut cached, mut delay) = (self.state.lock().stored.clone(), Duration::ZERO);
         loop {
             let is_cached = cached.is_some();
             let stored = match cached.take() {
                 Some(stored) => stored,
-                None => read_ledger(&self.services, &self.account).await?,
+                None => read_ledger(&self.services, key).await?,
             };
             let (boot_time, random) = (environment.get_boot_time(), environment.generate_random());
             let plan = {
@@ -249,14 +266,14 @@ impl Keeper {
             let written = match plan.ledger == stored.ledger {
                 true if is_cached => continue,
                 true => Ok(stored),
-                false => swap_ledger(&self.services, &self.account, &stored, plan.ledger.clone()).await,
+                false => swap_ledger(&self.services, key, &stored, plan.ledger.clone()).await,
             };
             match written {
                 Ok(written) => {
                     let mut state = self.state.lock();
                     state.sightings.record_ledger(&written.ledger);
-                    (state.stored, state.swapped_at) = (Some(written), boot_time);
-                    state.recall_id = plan.ledger.recall_id;
+                    (state.stored, state.swapped_at, state.confirmed_at) = (Some(written), boot_time, boot_time);
+                    state.swapped_ids = (plan.ledger.id, plan.ledger.recall_id);
                     return Ok(plan);
                 }
                 // Rule `CreditOnlyOnce`. A repeated settlement only raises the bound.
@@ -303,6 +320,9 @@ impl Keeper {
     }
 
     async fn run_count(self: Arc<Self>, base: QuotaLedger) {
+        if base.count_id == 0 {
+            sleep(SURPLUS_LEASE).await;
+        }
         let started_at = Instant::now();
         let result = count_usage(&self.services, &self.account).await;
         let mut state = self.state.lock();

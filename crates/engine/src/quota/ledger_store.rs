@@ -1,7 +1,7 @@
 //! Reads and swaps the ledger of one account.
 
 use tokio::time::Instant;
-use wakedisk_format::{Account, QuotaLedger, encode_object};
+use wakedisk_format::{QuotaLedger, encode_object};
 use wakedisk_store::{Class, ETag, WriteOutcome};
 
 use super::QuotaServices;
@@ -16,8 +16,8 @@ pub(super) struct StoredLedger {
 }
 
 /// An absent or damaged ledger reads as a new one, which admits nothing before its first count.
-pub(super) async fn read_ledger(services: &QuotaServices, account: &Account) -> Result<StoredLedger> {
-    let (ledger, etag) = match read_object(&services.store, &account.format_ledger_key()).await {
+pub(super) async fn read_ledger(services: &QuotaServices, key: &str) -> Result<StoredLedger> {
+    let (ledger, etag) = match read_object(&services.store, key).await {
         Some((Err(error @ EngineError::UnsupportedFormat(_)), _)) => return Err(error),
         Some((ledger, etag)) => (ledger.ok(), Some(etag)),
         None => (None, None),
@@ -32,15 +32,15 @@ pub(super) struct SwapConflict {
 
 pub(super) async fn swap_ledger(
     services: &QuotaServices,
-    account: &Account,
+    key: &str,
     current: &StoredLedger,
     mut ledger: QuotaLedger,
 ) -> Result<StoredLedger, SwapConflict> {
     ledger.nonce = services.environment.generate_random();
-    let (key, requester, start) = (account.format_ledger_key(), Class::Control.into(), Instant::now());
+    let (requester, start) = (Class::Control.into(), Instant::now());
     let (outcome, is_resent) = match &current.etag {
-        Some(etag) => services.store.swap_hedged(requester, &key, etag, encode_object(&key, &ledger), 1).await,
-        None => (services.store.create(requester, &key, vec![encode_object(&key, &ledger)]).await, true),
+        Some(etag) => services.store.swap_hedged(requester, key, etag, encode_object(key, &ledger), 1).await,
+        None => (services.store.create(requester, key, vec![encode_object(key, &ledger)]).await, true),
     };
     match outcome {
         WriteOutcome::Written(etag) => Ok(StoredLedger { ledger, etag: Some(etag) }),

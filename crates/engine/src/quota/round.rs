@@ -16,8 +16,13 @@ const MAX_SURPLUS: QuotaAmount = QuotaAmount { disk_count: 1 << 20, size: 1 << 5
 /// Another process's grant is settled once it has been seen unchanged for this long.
 const GRANT_LIFETIME: Duration = Duration::from_secs(60);
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A request that only grants keep from fitting is refused after this long.
-const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A swap whose operation was abandoned may land for this long.
+pub(super) const UNDECIDED_DURATION: Duration = Duration::from_secs(15);
+/// A request that only running operations keep from fitting is refused after this long. It outlasts the permit of an
+/// abandoned one, which it may repeat.
+const RECALL_TIMEOUT: Duration = UNDECIDED_DURATION.saturating_add(Duration::from_secs(5));
+/// A grant that is unchanged for this long during recalls has a silent owner. Requests wait for its expiry.
+const SILENT_GRANT_AGE: Duration = Duration::from_secs(10);
 /// An account of at most this many disks is counted before each refusal.
 const MAX_SMALL_DISK_COUNT: u64 = 1000;
 /// The time between two counts, for each disk of the account: while requests do not fit, and while they do.
@@ -43,8 +48,8 @@ impl Sightings {
         self.count_start.get_or_insert_with(|| (ledger.count_start_id, Instant::now()));
     }
 
-    fn is_expired(&self, grant: &QuotaGrant) -> bool {
-        self.grants.get(&grant.nonce).is_some_and(|seen_at| seen_at.elapsed() >= GRANT_LIFETIME)
+    fn get_grant_age(&self, grant: &QuotaGrant) -> Duration {
+        self.grants.get(&grant.nonce).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     fn get_count_age(&self) -> Duration {
@@ -55,6 +60,7 @@ impl Sightings {
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub amount: QuotaAmount,
+    pub needs_count: bool,
     pub arrived_at: Instant,
 }
 
@@ -100,29 +106,45 @@ fn scale_interval(interval: Duration, ledger: &QuotaLedger) -> Duration {
 }
 
 impl Round {
-    /// `bound` is the upper bound with the requests that were admitted before `request`.
-    fn decide_request(&self, request: &Request, ledger: &QuotaLedger, bound: QuotaAmount, may_count: bool) -> Verdict {
+    /// `bound` is the upper bound with the requests that were admitted before `request`. It includes `silent`, the grants
+    /// of silent owners.
+    fn decide_request(
+        &self,
+        request: &Request,
+        ledger: &QuotaLedger,
+        bound: QuotaAmount,
+        silent: QuotaAmount,
+        may_count: bool,
+    ) -> Verdict {
         let fits = |usage| has_room(usage, request.amount, self.limit);
         // Disks may have been added while this process, or every host, had no such quota.
         if ledger.count_id == 0 || is_small(ledger) && self.last_count.is_none() {
             return Verdict::Undecided;
         }
         let fresh_count = self.last_count.filter(|(started_at, _)| *started_at >= request.arrived_at);
-        let awaits_count = fresh_count.is_none() && (is_small(ledger) || may_count || self.is_counting);
+        let needs_count = request.needs_count || is_small(ledger);
+        let awaits_count = fresh_count.is_none() && (needs_count || may_count || self.is_counting);
+        let is_overdue = request.arrived_at.elapsed() >= RECALL_TIMEOUT;
         match fresh_count {
             _ if fits(bound) => Verdict::Admitted,
             Some((_, usage)) if !fits(usage) => Verdict::Refused(usage),
             None if !fits(QuotaAmount::ZERO) || !awaits_count && !fits(ledger.settled) => {
                 Verdict::Refused(ledger.settled)
             }
-            _ if !awaits_count && request.arrived_at.elapsed() >= RECALL_TIMEOUT => Verdict::Refused(bound),
+            // Only another count shows whether the grants that were settled meanwhile have been used.
+            Some((_, usage)) if is_overdue && !fits(bound - silent - (ledger.settled - usage)) => {
+                Verdict::Refused(bound)
+            }
+            None if is_overdue && !awaits_count && !fits(bound - silent) => Verdict::Refused(bound),
             _ => Verdict::Undecided,
         }
     }
 
     /// Returns whether a count may start now for a request that does not fit.
     fn may_count(&self, ledger: &QuotaLedger, count_age: Duration) -> bool {
-        let min_interval = RETRY_INTERVAL.max(scale_interval(URGENT_COUNT_INTERVAL, ledger));
+        // Requests that wait for a grant to expire are counted for less and less often.
+        let min_wait = self.requests.iter().map(|request| request.arrived_at.elapsed()).min().unwrap_or_default();
+        let min_interval = RETRY_INTERVAL.max(min_wait / 16).max(scale_interval(URGENT_COUNT_INTERVAL, ledger));
         !self.is_counting
             && match ledger.count_id {
                 0 => ledger.count_start_id == 0 || count_age >= FIRST_COUNT_TIMEOUT,
@@ -138,12 +160,14 @@ impl Round {
         self.count.iter().for_each(|count| quota::apply_count(&mut ledger, count, random));
         quota::settle_amount(&mut ledger, self.completed);
         quota::replace_grant(&mut ledger, build_grant(self.in_flight));
-        quota::expire_grants(&mut ledger, |grant| sightings.is_expired(grant));
+        quota::expire_grants(&mut ledger, |grant| sightings.get_grant_age(grant) >= GRANT_LIFETIME);
 
         let (bound, may_count) = (get_upper_bound(&ledger), self.may_count(&ledger, sightings.get_count_age()));
+        let silent_grants = ledger.grants.iter().filter(|grant| sightings.get_grant_age(grant) >= SILENT_GRANT_AGE);
+        let silent = silent_grants.map(|grant| grant.amount).sum();
         let (mut admitted, mut verdicts) = (QuotaAmount::ZERO, Vec::new());
         for request in &self.requests {
-            verdicts.push(self.decide_request(request, &ledger, bound + admitted, may_count));
+            verdicts.push(self.decide_request(request, &ledger, bound + admitted, silent, may_count));
             if verdicts.last() == Some(&Verdict::Admitted) {
                 admitted += request.amount;
             }

@@ -202,6 +202,7 @@ impl TenantAdmin {
             let current_keys = if check_keys(name, old.as_ref(), &keys).is_ok() { &keys[..] } else { &[] };
             let mut marker = add_key(old, &record, current_keys, record.active_key_index);
             edit(&mut marker, &record)?;
+            marker.is_migrated |= self.gate.has_format_6();
             // The marker takes effect by itself, so a host that may only read the key store must not write it.
             stores.key_store.probe_once().await?;
             if effect == Effect::ErasesKeys {

@@ -149,8 +149,7 @@ impl TenantAdmin {
         } else if suspended.is_none() {
             stores.verify_tenants(None, stores.list_markers().await.into_keys().collect()).await?;
         }
-        let refreshes = stream::iter(stores.list_markers().await.into_keys()).map(|name| stores.refresh_marker(name));
-        refreshes.buffer_unordered(CONCURRENT_RECORD_COUNT).boxed().try_collect::<()>().await?;
+        stores.refresh_markers(self.gate.confirm_format_6().await?).await?;
         let replace_owner = |old: Option<KeyStoreOwner>| {
             let new = KeyStoreOwner { nonce: stores.generate_nonce(), ..own.clone() };
             ready(check_previous_owner(old.as_ref()).map(|()| new))
@@ -179,6 +178,18 @@ impl TenantAdmin {
             }
         }
         Ok(AdoptionReport { key_store: format_key_store_address(addresses), store: format_store_address(addresses) })
+    }
+
+    /// Makes the markers decide alone, once no host of release 0.5.0 can run. A key store without an owner may be another
+    /// cluster's, so its adoption does that.
+    pub(crate) async fn migrate_markers(&self) -> Result<()> {
+        match self.keys.get_stores() {
+            Ok(stores) if !stores.list_markers().await.is_empty() && !self.has_unrecorded_keys().await? => {
+                stores.verify_binding(COMMAND_TIMEOUT).await?;
+                stores.refresh_markers(true).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether the key store has no owner. Release 0.5.0 may then have used keys that the main bucket does not record.

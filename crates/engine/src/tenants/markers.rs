@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 
 use az::StrictAs;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_format::{
     KeyId, Marker, SecretKey, TENANTS_PREFIX, TenantMarker, TenantName, TenantRecord, TenantState, encode_object,
     format_tenant_key, parse_tenant_key,
@@ -72,7 +72,7 @@ pub(super) fn resolve_state(marker: Option<&TenantMarker>, record: &TenantRecord
     let Some(marker) = marker else { return record.state };
     let is_older = match record.revision {
         Some(revision) => revision < marker.revision,
-        None => record.disabled_at.is_some() && record.disabled_at == marker.ended_disabled_at,
+        None => marker.is_migrated || record.disabled_at.is_some() && record.disabled_at == marker.ended_disabled_at,
     };
     match is_older && record.state != TenantState::Destroyed {
         true => marker.get_state(),
@@ -164,7 +164,7 @@ impl BoundStores {
     }
 
     /// Records the keys and the state that release 0.5.0 has given `name`. Skips a record that is lost or outdated.
-    pub(super) async fn refresh_marker(&self, name: TenantName) -> Result<()> {
+    async fn refresh_marker(&self, name: TenantName, is_migrated: bool) -> Result<()> {
         let name = &name;
         let copy_record = |old: Option<TenantMarker>| async move {
             let record = self.read_record(name, old.as_ref()).await?;
@@ -174,12 +174,20 @@ impl BoundStores {
                 new.disabled_at = new.disabled_at.or(record.disabled_at);
                 new.is_destroyed |= record.state == TenantState::Destroyed;
             }
+            new.is_migrated |= is_migrated;
             Ok(if old.as_ref() == Some(&new) { new } else { TenantMarker { nonce: self.generate_nonce(), ..new } })
         };
         match update_main_object(&self.main_store, &format_tenant_key(name), copy_record).await {
             Ok(_) | Err(EngineError::NotFound(_) | EngineError::KeyUnavailable(_)) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// `is_migrated` requires that release 0.5.0 can never change a record again.
+    pub(super) async fn refresh_markers(&self, is_migrated: bool) -> Result<()> {
+        let names = stream::iter(self.list_markers().await.into_keys());
+        let refreshes = names.map(|name| self.refresh_marker(name, is_migrated));
+        refreshes.buffer_unordered(CONCURRENT_RECORD_COUNT).boxed().try_collect().await
     }
 
     /// Returns the name of each marker, with its size if the store lists that.

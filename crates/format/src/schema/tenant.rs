@@ -37,6 +37,7 @@ define_message!(TenantMarker => TenantMarkerMessage {
     #[prost(uint64, optional, tag = "7")] disabled_at: Option<u64>,
     #[prost(bool, tag = "8")] is_destroyed: bool,
     #[prost(uint64, optional, tag = "9")] ended_disabled_at: Option<u64>,
+    #[prost(bool, tag = "10")] is_migrated: bool,
 });
 
 define_message!(KeyStoreBinding => KeyStoreBindingMessage {

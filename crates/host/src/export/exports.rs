@@ -2,6 +2,7 @@
 
 mod mode;
 mod sleep;
+mod totals;
 mod waiting_guests;
 mod wake;
 
@@ -27,7 +28,7 @@ use crate::export::guest_memory::GuestMemoryBudget;
 use crate::export::limiter::Debt;
 use crate::export::metered_device::MeteredDevice;
 use crate::export::rate_quotas::RateQuotas;
-use crate::export::{Export, Phase};
+use crate::export::{Export, Phase, get_partial_totals};
 use crate::metrics::Metrics;
 use crate::sockets::{DetachedSocket, ExportDescription, ExportState, SocketOptions, Sockets};
 
@@ -60,7 +61,7 @@ pub struct Exports {
     pub are_requests_expired: CancellationToken,
     mode: tokio::sync::watch::Sender<mode::Mode>,
     pub metrics: Arc<Metrics>,
-    /// Those of the attachments that this host has recently put to sleep.
+    /// Those of the attachments whose end this process has recently reported.
     final_totals: Cache<AttachmentId, IoTotals>,
     /// What the last attachment of each disk on this host owes to its rate limits.
     rate_debts: Cache<DiskId, Debt>,
@@ -181,11 +182,6 @@ impl Exports {
         export.filter(|export| check_tenant(name, export.disk().tenant().map(|tenant| &tenant.name)).is_ok())
     }
 
-    /// Returns the requests of the last attachment of the sleeping disk `info`, if this host has recently ended it.
-    pub fn find_final_totals(&self, info: &DiskInfo) -> Option<IoTotals> {
-        self.final_totals.get(&info.details.last_holder.as_ref().filter(|_| info.holder.is_none())?.attachment_id)
-    }
-
     pub fn list_exports(&self) -> Vec<Arc<Export>> {
         self.state.lock().exports.values().cloned().collect()
     }
@@ -227,7 +223,7 @@ impl Exports {
         let description = ExportDescription {
             disk: name.to_string(),
             options,
-            state: ExportState { io_totals: None, ..device.get_state() },
+            state: ExportState { io_totals: get_partial_totals(&device), ..device.get_state() },
             store: self.config.store_name.clone(),
             tenant: disk.tenant().map(|tenant| tenant.name.to_string()),
         };
@@ -311,12 +307,13 @@ impl Exports {
             biased;
             reason = export.disk().wait_until_closed() => reason,
             never = export.device.report_missing_flushes() => match never {},
-            never = export.save_client_states() => match never {},
+            never = export.save_description() => match never {},
             never = export.announce_resizes() => match never {},
             never = self.sleep_when_revoked(&export) => match never {},
         };
         let is_current = self.remove_export(&export);
         if export.mark_lost() {
+            self.report_export_totals(&export);
             if !export.disk().is_released_to_wake() {
                 tracing::error!(disk = %export.disk().name(), reason, "export failed permanently");
                 self.metrics.lost_exports.inc();
@@ -324,6 +321,7 @@ impl Exports {
             tokio::join!(biased; export.close_after_loss(), self.remove_journal(export.disk().attachment_id()));
         } else if is_current && export.get_phase() == Phase::Closing {
             // In the other phases, the guest continues with another process.
+            self.report_export_totals(&export);
             self.remove_attachment(export.disk().attachment_id()).await;
         }
     }

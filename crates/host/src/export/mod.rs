@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use wakedisk_api::{Attachment, ErrorKind, ExportStatus, Limits, Protocol};
+use wakedisk_api::{Attachment, ErrorKind, ExportStatus, IoTotals, Limits, Protocol};
 use wakedisk_block::BlockDevice;
 use wakedisk_engine::{Disk, EngineConfig};
 
@@ -40,6 +40,13 @@ use crate::sockets::{DetachedSocket, ExportDescription, GuestSocket, OpenBarrier
 
 /// How long the client of a lost disk stays connected, so that its requests get errors instead of a disconnection.
 const LOST_EXPORT_LINGER: Duration = Duration::from_secs(60);
+/// A crash of the daemon loses the totals of at most this long.
+const TOTALS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns what the process that follows a crash knows of the requests of `device`.
+fn get_partial_totals(device: &MeteredDevice) -> Option<IoTotals> {
+    Some(IoTotals { is_partial: true, ..device.get_totals() })
+}
 
 /// An export never returns to `Serving`: a disk that stays awake gets a new one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -151,17 +158,22 @@ impl Export {
         let mut updated = description.clone();
         update(&mut updated);
         let metadata = updated.encode();
-        if metadata.len() <= wakedisk_journal::MAX_METADATA_SIZE {
+        if metadata.len() <= wakedisk_journal::MAX_METADATA_SIZE && metadata != description.encode() {
             *description = updated;
             self.disk().set_journal_metadata(metadata);
         }
     }
 
-    /// Keeps the client's state in the journal, for the process that follows a crash.
-    pub async fn save_client_states(&self) -> Infallible {
+    /// Keeps the client's state and recent totals in the journal, for the process that follows a crash.
+    pub async fn save_description(&self) -> Infallible {
         loop {
-            self.device.client_changed.notified().await;
-            self.update_description(|description| description.state.client = self.device.get_client_state());
+            _ = tokio::time::timeout(TOTALS_SAVE_INTERVAL, self.device.client_changed.notified()).await;
+            self.update_description(|description| {
+                description.state.client = self.device.get_client_state();
+                if self.get_phase() == Phase::Serving {
+                    description.state.io_totals = get_partial_totals(&self.device);
+                }
+            });
         }
     }
 
@@ -170,7 +182,9 @@ impl Export {
         // Other requests would wait for a running flush on top of the move, so the drain starts between two flushes.
         let flush_guard = self.device.hold_flushes().await;
         self.begin_draining(Phase::Detached);
-        futures::join!(self.socket.detach(), async { drop(flush_guard) }).0
+        let socket = futures::join!(self.socket.detach(), async { drop(flush_guard) }).0;
+        self.update_description(|description| description.state = self.device.get_state());
+        socket
     }
 
     /// Tells the guest the disk's size, unless it knows that.

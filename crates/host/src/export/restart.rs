@@ -63,6 +63,7 @@ async fn suspend_export(exports: Arc<Exports>, export: Arc<Export>) -> HostResul
         Ok(info) => info,
         Err(error) => {
             export.close().await;
+            exports.report_export_totals(&export);
             exports.remove_attachment(attachment_id).await;
             // A wake has taken such a disk with every completed write, which leaves nothing to resume.
             return if disk.is_released_to_wake() { Ok(()) } else { Err(error.into()) };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::ErrorKind;
+use wakedisk_api::{ErrorKind, IoTotals};
 use wakedisk_engine::{AttachmentId, DiskName, EngineError, TenantName};
 use wakedisk_journal::WriteJournal;
 
@@ -85,7 +85,7 @@ async fn run_attempt(
         Err(Failure::Postponed(cause)) => Err(HostError::new(ErrorKind::Busy, cause)),
         Err(Failure::MissingKey(cause)) => Err(HostError::new(ErrorKind::KeyUnavailable, cause)),
         Err(Failure::Refused(error)) => {
-            exports.remove_attachment(attachment_id).await;
+            end_waiting_attachment(exports, attachment_id).await;
             exports.metrics.refused_resumptions.inc();
             Err(error)
         }
@@ -110,8 +110,19 @@ pub async fn find_journal_disk(exports: &Exports, attachment_id: AttachmentId) -
 /// Removes the journal of `attachment_id`, if this process waits to resume it. The host is draining.
 pub async fn cancel_resumption(exports: &Exports, attachment_id: AttachmentId) {
     if exports.pending_resumptions.lock().remove(&attachment_id) {
-        exports.remove_attachment(attachment_id).await;
+        end_waiting_attachment(exports, attachment_id).await;
     }
+}
+
+/// Reports the totals in the journal of `attachment_id`, which no process will resume, and removes it.
+async fn end_waiting_attachment(exports: &Exports, attachment_id: AttachmentId) {
+    if let Ok(Ok(journal)) = open_journal(exports, attachment_id).await
+        && let Ok(ExportDescription { disk, state, .. }) = serde_json::from_slice(journal.metadata())
+    {
+        let unknown = IoTotals { is_partial: true, ..IoTotals::default() };
+        exports.report_totals(&disk, attachment_id, state.io_totals.unwrap_or(unknown));
+    }
+    exports.remove_attachment(attachment_id).await;
 }
 
 fn check_mode(exports: &Exports) -> Result<(), Failure> {

@@ -63,6 +63,8 @@ pub struct Journal {
     free_segments: FreeSegments,
     written_bytes: AtomicU64,
     unreadable_entry_count: AtomicU64,
+    /// The streams that were damaged at the start, although hosts may have deleted them since.
+    pub(crate) initial_damaged_count: u64,
 }
 
 struct State {
@@ -140,6 +142,7 @@ impl Journal {
         let (state, revision) = (State { streams, failure: None }, catalog.revision.wrapping_add(1));
         state.to_catalog(revision).write(&storage, segment_size, stale_copy_index)?;
         Ok(Self {
+            initial_damaged_count: state.streams.values().filter(|stream| stream.is_damaged).count() as u64,
             storage: Box::new(storage),
             identity: ServerIdentity { zone: options.zone.clone(), server_id: (options.generate_random)() },
             options,

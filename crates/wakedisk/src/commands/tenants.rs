@@ -115,7 +115,7 @@ impl Action for RotateArgs {
 #[derive(clap::Args)]
 #[command(
     after_help = "First give every host the new master key on the first line, and the previous one on the second. \
-                        If it times out, run it again."
+                        If it fails, run it again."
 )]
 pub struct RewrapArgs {}
 

@@ -465,5 +465,5 @@ async fn io_totals_survive_a_stop_and_an_upgrade_and_are_partial_after_a_crash()
     host.restart().await.unwrap();
     wait_until_resumed(&fixture, &attachment).await;
     let totals = host.client().sleep_disk(&attachment.disk).await.unwrap().attachment_io.unwrap();
-    assert!(totals.is_partial, "{totals:?}");
+    assert_eq!((totals.written_bytes, totals.is_partial), (DATA.len() as u64, true));
 }

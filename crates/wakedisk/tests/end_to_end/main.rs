@@ -4,6 +4,7 @@
 
 mod access_control;
 mod aged_disks;
+mod alerts;
 mod api_connections;
 mod api_schema;
 mod audit;

@@ -47,9 +47,7 @@ async fn every_metric_and_label_in_the_rules_and_the_dashboard_exists() {
     let target_config = ClusterConfig { log_store_count: 3, ..ClusterConfig::new(BINARY) };
     let target = source.start_backup_target(target_config).await.unwrap();
 
-    let server_log = source.log_servers()[0].get_process().read_log_tail();
-    let address = server_log.split("address=").nth(1).unwrap().split_whitespace().next().unwrap();
-    let server = wakedisk_api::Client::new(address, source.token()).unwrap();
+    let server = crate::alerts::connect_metrics(&source.log_servers()[0], source.token());
     let mut text = String::new();
     for client in [source.get_host(0).client(), target.get_host(0).client(), &server] {
         text += &client.get_metrics().await.unwrap();

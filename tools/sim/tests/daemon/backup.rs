@@ -243,7 +243,7 @@ impl Pair {
 }
 
 /// The fixture's network delivers a response only once it is complete.
-fn get_streaming_client(host: &Host) -> Client {
+pub fn get_streaming_client(host: &Host) -> Client {
     host.client.with_timeout(HOUR)
 }
 

@@ -6,9 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
-use wakedisk_api::{ApiError, ErrorKind, ForkRequest, IoTotals, Limits, UndeleteRequest, WakeRequest};
+use wakedisk_api::{
+    ApiError, DrainQuery, ErrorKind, ForkRequest, IoTotals, Limits, SleepQuery, UndeleteRequest, WakeRequest,
+};
 use wakedisk_block::BlockDevice;
-use wakedisk_host::TokenTable;
+use wakedisk_host::{TokenTable, resume_exports};
+use wakedisk_test_support::Fault;
 
 use crate::fixture::Host;
 use crate::isolation::{DISK_SIZE, create_disk, start_tenant_cluster};
@@ -154,5 +157,51 @@ async fn sleep_reports_the_requests_of_the_whole_attachment() {
         };
         assert_eq!(host.client.sleep_disk("disk").await.unwrap().attachment_io, Some(expected));
         assert_eq!(peer.client.sleep_disk("disk").await.unwrap().attachment_io, Some(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_reports_the_requests_of_an_attachment_however_it_ends() {
+    for ending in ["forced wake", "conditional wake", "takeover", "refusal", "drain"] {
+        let (_cluster, [host, peer]) = start_tenant_cluster(&[]).await;
+        create_disk(&host.client, "disk", None).await;
+        host.client.wake_disk("disk", &wake_on("host-0")).await.unwrap();
+        let export = host.daemon.exports.get_export(&"disk".parse().unwrap()).unwrap();
+        export.device.write(0, vec![1; 8192].into()).await.unwrap();
+        export.device.flush().await.unwrap();
+        let mut wake = WakeRequest { force: true, ..wake_on("host-1") };
+        match ending {
+            "conditional wake" => {
+                wake.if_content_version = host.client.create_snapshot("disk", "moved").await.unwrap().content_version
+            }
+            "takeover" => host.process.pause(),
+            "refusal" | "drain" => {
+                export.suspend().await;
+                host.daemon.engine.suspend_disk(export.disk().name()).await.unwrap();
+                host.daemon.exports.remove_export(&export);
+            }
+            _ => {}
+        }
+        let attachment = Some(export.disk().attachment_id().to_string());
+        drop(export);
+        if ending == "takeover" {
+            host.connection.set_interceptor(|_| Some(Fault::LoseRequest));
+        }
+        if ending == "drain" {
+            let _drain = host.daemon.exports.begin_drain();
+            resume_exports(host.daemon.exports.clone()).await.unwrap().await;
+            host.client.drain_with_query("host-0", DrainQuery { discard_unflushed: true }).await.unwrap();
+        }
+        peer.client.wake_disk("disk", &wake).await.unwrap();
+        host.connection.clear_interceptor();
+        host.process.resume();
+        if ending == "refusal" {
+            resume_exports(host.daemon.exports.clone()).await.unwrap().await;
+        }
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        let disk =
+            host.client.sleep_attachment("disk", &SleepQuery { attachment, ..Default::default() }).await.unwrap();
+        let expected = IoTotals { write_count: 1, written_bytes: 8192, flush_count: 1, ..IoTotals::default() };
+        assert_eq!((disk.host.as_deref(), disk.attachment_io), (Some("host-1"), Some(expected)), "ending={ending}");
     }
 }

@@ -131,3 +131,26 @@ async fn concurrent_undelete_shows_a_tenant_no_foreign_name() {
     let error = undelete.await.unwrap().unwrap_err();
     assert!(error.kind == ErrorKind::NotFound && !error.message.contains("secret"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn commands_on_all_tenants_outlast_the_api_timeout() {
+    let (_cluster, [host, _peer]) = crate::isolation::start_tenant_cluster(&[]).await;
+    let client = crate::backup::get_streaming_client(&host);
+    for index in 0..4000 {
+        host.daemon
+            .engine
+            .tenants
+            .create_tenant(&format!("tenant-{index}").parse().unwrap(), false, None)
+            .await
+            .unwrap();
+    }
+    host.connection.set_interceptor(|request| {
+        request.key.starts_with("tenants/").then_some(Fault::DelayResponse(Duration::from_secs(2)))
+    });
+    let (start, timeout) = (tokio::time::Instant::now(), host.daemon.config.api_timeout);
+    client.rewrap_tenants().await.unwrap();
+    let rewrap_duration = start.elapsed();
+    client.adopt_key_store(&Default::default()).await.unwrap();
+    let durations = [rewrap_duration, start.elapsed() - rewrap_duration];
+    assert!(durations.iter().all(|duration| *duration > timeout), "durations={durations:?}");
+}

@@ -229,6 +229,8 @@ async fn disk_without_a_quota_sends_no_further_request() {
                 .quotas
                 .set_limits([(account, QuotaAmount::ZERO), (Account::Prefix("a.".into()), QuotaAmount::ZERO)].into());
         }
+        // The start's listing of the ledgers belongs to no disk.
+        sleep_seconds(1).await;
         host.connection.set_latency(100..101);
         let (requests, start, name) = (host.record_requests(), Instant::now(), parse_name("b.0"));
         assert!(create_disk(&host, "b.0").await);
@@ -306,4 +308,150 @@ async fn full_quota_accepts_only_the_repetition_of_the_same_fork() {
     host.create_snapshot("a.parent", "base").await;
     let result = host.engine.create_fork(&name, &parent, &snapshot).await;
     assert!(matches!(result, Err(EngineError::AlreadyExists(_))), "result={result:?}");
+}
+
+async fn create_disks(host: &Host, indexes: std::ops::Range<usize>) -> usize {
+    let results = join_all(indexes.map(|index| create_disk(host, &format!("a.{index}")))).await;
+    results.into_iter().filter(|is_created| *is_created).count()
+}
+
+async fn start_unlimited_host(cluster: &Cluster) -> Host {
+    let host = cluster.start_host().await;
+    host.engine.quotas.set_limits([].into());
+    sleep_seconds(1).await;
+    host
+}
+
+/// An account of over 1,000 disks is not counted at each host's first request.
+#[tokio::test(start_paused = true)]
+async fn disks_that_were_added_without_the_quota_count_once_it_is_back() {
+    for case in ["reload", "exit", "crash", "reload and crash"] {
+        let cluster = Cluster::default();
+        let [first] = start_hosts(&cluster, 1200).await;
+        let second = match case {
+            "reload" | "exit" => Some(start_unlimited_host(&cluster).await),
+            _ => None,
+        };
+        assert_eq!(create_disks(&first, 0..1050).await, 1050);
+        sleep_seconds(25).await;
+        let second = match second {
+            Some(host) => host,
+            None if case == "crash" => start_unlimited_host(&cluster).await,
+            None => {
+                let [host] = start_hosts(&cluster, 1200).await;
+                host.engine.quotas.set_limits([].into());
+                sleep_seconds(1).await;
+                host
+            }
+        };
+        assert_eq!(create_disks(&second, 1050..1190).await, 140);
+        match case {
+            "reload" => set_limit(&second, 1200),
+            "exit" => second.engine.shut_down().await.unwrap(),
+            _ => second.process.crash(),
+        }
+        let host = if case == "reload" { &second } else { &first };
+        assert_eq!(create_disks(host, 2000..2050).await, 10, "case={case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reset_of_a_ledger_keeps_the_grant_of_a_creation_in_flight() {
+    let cluster = Cluster::default();
+    let ([first], second) = (start_hosts(&cluster, 1).await, start_unlimited_host(&cluster).await);
+    let (gate, creation) = hold_creation(&first, "a.held").await;
+    first.process.pause();
+    set_limit(&second, 1);
+    let resume_creation = async {
+        sleep_seconds(8).await;
+        first.process.resume();
+        gate.open();
+    };
+    assert!(!tokio::join!(create_disk(&second, "a.second"), resume_creation).0);
+    assert!(creation.await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn surplus_ends_with_its_ledger() {
+    for is_paused in [false, true] {
+        let cluster = Cluster::default();
+        let [first, second] = start_hosts(&cluster, 200).await;
+        assert!(create_disk(&first, "a.first").await);
+        cluster.store.set_object(LEDGER_KEY, None);
+        let gate = is_paused.then(|| first.hold_requests(Method::Get, LEDGER_KEY));
+        assert_eq!(create_disks(&second, 0..200).await, 199);
+        let open_gate = async {
+            sleep_seconds(1).await;
+            gate.inspect(|gate| gate.open());
+        };
+        assert_eq!(tokio::join!(create_disks(&first, 200..204), open_gate).0, 0, "is_paused={is_paused}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_in_flight_keeps_its_share_after_the_loss_of_the_ledger() {
+    let cluster = Cluster::default();
+    let [first, second] = start_hosts(&cluster, 1).await;
+    let (gate, creation) = hold_creation(&first, "a.held").await;
+    cluster.store.set_object(LEDGER_KEY, None);
+    assert!(!create_disk(&second, "a.second").await);
+    gate.open();
+    assert!(creation.await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_import_leaves_its_share_to_the_request_that_cancels_it() {
+    for (other_count, request) in
+        [(1, "import"), (1, "create"), (1, "fork"), (1, "undelete"), (1100, "import"), (1100, "create")]
+    {
+        let (cluster, name) = (Cluster::default(), parse_name("a.new"));
+        let [first, second] = start_hosts(&cluster, other_count as u64 + 1).await;
+        assert_eq!(create_disks(&second, 0..other_count + 1).await, other_count + 1);
+        second.create_snapshot("a.0", "base").await;
+        second.engine.soft_delete_disk(&parse_name("a.1")).await.unwrap();
+        sleep_seconds(30).await;
+        let _import = first.engine.begin_import(&name, SIZE).await.unwrap();
+        first.process.crash();
+        let result = match request {
+            "import" => second.engine.begin_import(&name, SIZE).await.map(drop),
+            "create" => second.engine.create_disk(&name, SIZE).await.map(drop),
+            "fork" => second.engine.create_fork(&name, &parse_name("a.0"), &parse_name("base")).await.map(drop),
+            _ => second.engine.undelete_disk(&parse_name("a.1"), None, &name).await.map(drop),
+        };
+        assert_eq!(result, Ok(()), "other_count={other_count} request={request}");
+        assert!(!create_disk(&second, "a.excess").await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_that_cannot_replace_an_import_within_the_quota_leaves_it_running() {
+    let (host, name) = (Cluster::default().start_host().await, parse_name("a.new"));
+    host.engine.quotas.set_limits([(Account::Prefix("a.".into()), QuotaAmount::from_disk(SIZE))].into());
+    let import = host.engine.begin_import(&name, SIZE).await.unwrap();
+    let result = host.engine.create_disk(&name, 2 * SIZE).await;
+    assert!(matches!(result, Err(EngineError::QuotaExceeded(_))), "result={result:?}");
+    import.finish().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn undelete_that_a_crash_has_interrupted_can_be_repeated_in_a_full_quota() {
+    let ([first, second], name) = (start_hosts(&Cluster::default(), 1).await, parse_name("a.0"));
+    assert!(create_disk(&first, "a.0").await);
+    first.engine.soft_delete_disk(&name).await.unwrap();
+    let (link, engine) = (first.hold_requests(Method::Put, "heads/a.0/00000000"), first.engine.clone());
+    tokio::spawn(
+        first.process.run(async move { engine.undelete_disk(&parse_name("a.0"), None, &parse_name("a.0")).await }),
+    );
+    link.wait_until_reached().await;
+    first.process.crash();
+    second.engine.undelete_disk(&name, None, &name).await.unwrap();
+    assert!(!create_disk(&second, "a.excess").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_creation_can_be_repeated_in_a_full_quota() {
+    let ([host], name) = (start_hosts(&Cluster::default(), 1).await, parse_name("a.0"));
+    let commit = host.inject_fault(Method::Put, "heads/a.0/", 1, Fault::LoseRequest);
+    commit.run_until_cancelled(host.engine.create_disk(&name, SIZE)).await.ok_or(()).unwrap_err();
+    assert!(create_disk(&host, "a.0").await);
 }

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use wakedisk_engine::{TenantState, WakeMode};
+use wakedisk_format::keys::BUCKET_FORMAT_KEY;
 use wakedisk_format::{
-    KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, Marker, TenantRecord, decode_object, encode_object,
+    BucketFormat, KEY_STORE_BINDING_KEY, KEY_STORE_OWNER_KEY, KeyStoreBinding, Marker, TenantRecord, decode_object,
+    encode_object,
 };
 
 use super::binding::create_filled_cluster;
@@ -166,4 +168,38 @@ async fn adoption_records_what_the_previous_release_has_changed_during_the_upgra
     cluster.key_store.set_object(RECORD_KEY, disabled);
     sleep_seconds(3).await;
     host.wake_disk("acme").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_the_previous_release_disables_a_tenant_only_until_the_finalization() {
+    for (is_adopted_first, is_disabled) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (cluster, name) = (create_filled_cluster(0).await.0, parse_name("acme"));
+        let (writer, enabled) = (cluster.start_host().await, cluster.key_store.get_object(RECORD_KEY));
+        writer.engine.tenants.disable_tenant(&name).await.unwrap();
+        writer.engine.shut_down().await.unwrap();
+        remove_revision(&cluster, RECORD_KEY);
+        let disabled = cluster.key_store.get_object(RECORD_KEY);
+        cluster.key_store.set_object(RECORD_KEY, enabled);
+        downgrade_objects(&cluster);
+        let enabled = cluster.key_store.get_object(RECORD_KEY);
+        let format = BucketFormat { is_finalized: true, is_format_6: false };
+        cluster.store.set_object(BUCKET_FORMAT_KEY, Some(encode_object(BUCKET_FORMAT_KEY, &format)));
+        let host = cluster.start_host().await;
+        let tenants = &host.engine.tenants;
+        if is_adopted_first {
+            tenants.adopt_key_store(None).await.unwrap();
+        }
+        // The previous release may still run a `disable`.
+        let [current, restored] = if is_disabled { [disabled, enabled] } else { [enabled, disabled] };
+        cluster.key_store.set_object(RECORD_KEY, current);
+        sleep_seconds(100).await;
+        host.engine.finalize_bucket(&Default::default()).await.unwrap();
+        if !is_adopted_first {
+            tenants.adopt_key_store(None).await.unwrap();
+        }
+        cluster.key_store.set_object(RECORD_KEY, restored);
+        sleep_seconds(3).await;
+        let result = host.engine.wake_disk(&name, WakeMode::Normal).await.map(drop);
+        assert_eq!(result.is_err(), is_disabled, "is_adopted_first={is_adopted_first} result={result:?}");
+    }
 }

@@ -48,8 +48,8 @@ async fn get_metrics(State(daemon): State<Arc<Daemon>>) -> impl IntoResponse {
         ("cordoned", "1 if the host is cordoned", f64::from(daemon.exports.cordon.is_set())),
         (
             "credential_reload_failing",
-            "1 if the token file or the TLS files have changed but are invalid",
-            f64::from(daemon.credential_error.lock().is_some()),
+            "1 if the token file, the TLS files or the master keys have changed but are invalid",
+            f64::from(daemon.credential_error.lock().is_some() || daemon.master_key_error.lock().is_some()),
         ),
         ("store_failing", "1 if requests to the object store are failing", f64::from(is_store_failing)),
         ("stalled_disks", "Awake disks whose status has a stall reason", stalled_count as f64),

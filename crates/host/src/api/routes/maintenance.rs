@@ -4,16 +4,20 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, ErrorKind, FinalizeReport, FinalizeRequest, GcReport, GcRequest, Progress};
+use wakedisk_api::{
+    ApiError, ErrorKind, FinalizeReport, FinalizeRequest, GcReport, GcRequest, PROGRESS_CONTENT_TYPE, Progress,
+};
 use wakedisk_engine::{self as engine, GcOptions};
 
 use super::Routes;
@@ -46,6 +50,22 @@ pub(super) fn stream_progress<T: Serialize + Send + 'static>(
     let permit =
         acquire_job_permit(&daemon.maintenance_permits, MAX_MAINTENANCE_JOB_COUNT, "gc, fsck, finalize and backup")?;
     Ok(stream_job(daemon, permit, job, get_report))
+}
+
+/// Returns the result of `job` within `--api-timeout`. If `headers` accept lines of progress, it runs as a maintenance job
+/// instead, whose reports are empty until it has finished.
+pub(super) async fn run_long_request<T: Serialize + Clone + Default + Send + 'static>(
+    daemon: Arc<Daemon>,
+    headers: &HeaderMap,
+    job: impl Future<Output = HostResult<T>> + Send + 'static,
+) -> HostResult<Response> {
+    if headers.get(ACCEPT).is_none_or(|value| value != PROGRESS_CONTENT_TYPE) {
+        return daemon.run_with_timeout(job).await.map(|report| Json(report).into_response());
+    }
+    let report = Arc::new(Mutex::new(T::default()));
+    let job_report = report.clone();
+    let job = async move { job.await.map(|result| *job_report.lock() = result) };
+    stream_progress(daemon, job, move || report.lock().clone())
 }
 
 /// Runs `job` for as long as the client stays connected, and sends it each result of `get_report` as it goes.
@@ -88,7 +108,7 @@ pub(super) fn stream_job<T: Serialize + Send + 'static>(
     });
     let lines =
         futures::stream::poll_fn(move |context| receiver.poll_recv(context).map(|line| line.map(Ok::<_, Infallible>)));
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+    ([(CONTENT_TYPE, PROGRESS_CONTENT_TYPE)], Body::from_stream(lines)).into_response()
 }
 
 /// Examine every disk and collect its garbage now, within the host's rate limit

@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::Response;
 use utoipa_axum::routes;
 use wakedisk_api::{
-    AdoptKeyStoreRequest, AdoptionReport, ApiError, CreateTenantRequest, DestroyTenantRequest, RewrapReport, Tenant,
-    TenantCreation, TenantListQuery, TenantPage, TenantState,
+    AdoptKeyStoreRequest, AdoptionReport, ApiError, CreateTenantRequest, DestroyTenantRequest, Progress, RewrapReport,
+    Tenant, TenantCreation, TenantListQuery, TenantPage, TenantState,
 };
 use wakedisk_engine::{self as engine, EngineError, TenantInfo};
 
 use super::Routes;
 use super::extract::{JsonBody, PathSegments, QueryParameters, parse_name, parse_new_name};
+use super::maintenance::run_long_request;
 use crate::daemon::Daemon;
 use crate::error::{HostError, HostResult};
 
@@ -143,25 +146,37 @@ async fn destroy_tenant(
 
 /// Wrap all tenants' keys with this host's first master key
 ///
-/// Every host needs both that key and the previous one until this has succeeded. A repetition continues the work.
+/// Every host needs both that key and the previous one until this has succeeded. A repetition continues the work. With
+/// `Accept: application/x-ndjson`, it has no timeout, and the last line has the result.
 #[utoipa::path(post, path = "/v1/master-key/rewrap", tag = "tenants",
-    responses((status = OK, body = RewrapReport), (status = "default", body = ApiError)))]
-async fn rewrap_tenants(State(daemon): State<Arc<Daemon>>) -> HostResult<Json<RewrapReport>> {
-    let report = daemon.run_with_timeout(daemon.engine.tenants.rewrap_tenants()).await?;
-    Ok(Json(RewrapReport { master_key_id: report.master_key_id.to_string(), rewrapped_count: report.rewrapped_count }))
+    responses((status = OK, content((RewrapReport = "application/json"), (Progress<RewrapReport> = "application/x-ndjson"))),
+        (status = "default", body = ApiError)))]
+async fn rewrap_tenants(State(daemon): State<Arc<Daemon>>, headers: HeaderMap) -> HostResult<Response> {
+    let engine = daemon.engine.clone();
+    let rewrap = async move {
+        let engine::RewrapReport { master_key_id, rewrapped_count } = engine.tenants.rewrap_tenants().await?;
+        Ok(RewrapReport { master_key_id: master_key_id.to_string(), rewrapped_count })
+    };
+    run_long_request(daemon, &headers, rewrap).await
 }
 
 /// Make this host's key store the cluster's, after a move of either bucket
 ///
-/// Fails unless it has every key that the cluster has used. From then on, only this cluster can change it.
+/// Fails unless it has every key that the cluster has used. From then on, only this cluster can change it. With
+/// `Accept: application/x-ndjson`, it has no timeout, and the last line has the result.
 #[utoipa::path(post, path = "/v1/key-store/adopt", tag = "tenants", request_body = AdoptKeyStoreRequest,
-    responses((status = OK, body = AdoptionReport), (status = "default", body = ApiError)))]
+    responses((status = OK, content((AdoptionReport = "application/json"), (Progress<AdoptionReport> = "application/x-ndjson"))),
+        (status = "default", body = ApiError)))]
 async fn adopt_key_store(
     State(daemon): State<Arc<Daemon>>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<AdoptKeyStoreRequest>,
-) -> HostResult<Json<AdoptionReport>> {
-    let engine::AdoptionReport { key_store, store } =
-        daemon.run_with_timeout(daemon.engine.adopt_key_store(request.from.as_deref())).await?;
-    tracing::info!(key_store, store, "adopted the key store");
-    Ok(Json(AdoptionReport { key_store, store }))
+) -> HostResult<Response> {
+    let engine = daemon.engine.clone();
+    let adopt = async move {
+        let engine::AdoptionReport { key_store, store } = engine.adopt_key_store(request.from.as_deref()).await?;
+        tracing::info!(key_store, store, "adopted the key store");
+        Ok(AdoptionReport { key_store, store })
+    };
+    run_long_request(daemon, &headers, adopt).await
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wakedisk_api::{ErrorKind, IoTotals};
+use wakedisk_api::ErrorKind;
 use wakedisk_engine::{AttachmentId, ContentVersion, DiskInfo, DiskName, EngineError};
 
 use super::Exports;
@@ -143,15 +143,10 @@ impl Exports {
             }
         };
         self.remove_export(export);
-        self.remove_attachment(export.disk().attachment_id()).await;
-        let (attachment, totals) = (export.disk().attachment_id(), export.device.get_totals());
-        self.final_totals.insert(attachment, totals);
-        let IoTotals { read_count, read_bytes, write_count, written_bytes, flush_count, is_partial } = totals;
-        tracing::info!(
-            disk = %info.name, generation = info.generation, %attachment,
-            read_count, read_bytes, write_count, written_bytes, flush_count, is_partial,
-            "disk is asleep"
-        );
+        self.report_export_totals(export);
+        let attachment = export.disk().attachment_id();
+        self.remove_attachment(attachment).await;
+        tracing::info!(disk = %info.name, generation = info.generation, %attachment, "disk is asleep");
         Ok(info)
     }
 }

@@ -193,6 +193,27 @@ async fn a_copy_of_the_target_leaves_the_originals_base_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_of_the_target_with_the_same_url_costs_one_transfer_of_the_whole_disk() {
+    let pair = Pair::start(Options::default()).await;
+    pair.create_disk("disk", 100).await;
+    pair.run_backup().await;
+    let mut copy = pair.target_cluster.create_neighbour();
+    (copy.store, copy.store_name) = (copy_store(&pair.target_cluster.store), pair.target_cluster.store_name.clone());
+    copy.backup = pair.target_cluster.backup.clone();
+    let host = copy.start_host(configure_engine).await;
+    sleep(MINUTE).await;
+    let mut block_counts = Vec::new();
+    for _ in 0..4 {
+        pair.update_disk("disk", [0]).await;
+        block_counts.push(get_streaming_client(&host).run_backup(drop).await.unwrap().changed_bytes / 4096);
+        pair.update_disk("disk", [0]).await;
+        block_counts.push(pair.run_backup().await);
+    }
+    assert_eq!(block_counts, [1, 100, 1, 1, 1, 1, 1, 1]);
+    assert_eq!(pair.list_source_snapshots("disk").await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_does_not_choose_between_a_lost_disk_and_its_successor() {
     let mut pair = Pair::start(Options::default()).await;
     let expected = pair.create_disk("disk", 2).await;

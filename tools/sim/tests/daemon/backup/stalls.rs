@@ -8,7 +8,7 @@ use wakedisk_block::BLOCK_BYTES;
 use wakedisk_test_support::Method;
 
 use super::faults::hold_request;
-use super::{MINUTE, Options, Pair, configure_engine};
+use super::{MINUTE, Options, Pair, configure_engine, get_streaming_client};
 
 #[tokio::test(start_paused = true)]
 async fn the_disks_of_a_stalled_host_stop_no_other() {
@@ -63,4 +63,24 @@ async fn a_job_that_never_ends_is_reported() {
     sleep(17 * MINUTE).await;
     let report = pair.target().client.get_backup_status().await.unwrap().last_pass.unwrap().report;
     assert!(report.behind[0].reason.contains("no result"), "{report:?}");
+}
+
+/// The time is simulated, so this counts round trips in series.
+#[tokio::test(start_paused = true)]
+async fn verification_of_small_disks_overlaps_their_round_trips() {
+    const DISK_COUNT: u32 = 128;
+    let pair = Pair::start(Options::default()).await;
+    for index in 0..DISK_COUNT {
+        pair.create_disk(&format!("disk-{index}"), 2).await;
+    }
+    pair.run_backup().await;
+    [pair.source(), pair.target()].iter().for_each(|host| host.connection.set_latency(50..51));
+    let (client, mut durations) = (get_streaming_client(pair.target()), Vec::new());
+    for (name, expected_count) in [(Some("disk-0".to_owned()), 1), (None, DISK_COUNT)] {
+        let start = Instant::now();
+        let report = client.verify_backup(&wakedisk_api::BackupVerifyRequest { name }, drop).await.unwrap();
+        assert_eq!((report.compared_count, report.problem_count), (expected_count.into(), 0));
+        durations.push(start.elapsed());
+    }
+    assert!(durations[1] < durations[0] * DISK_COUNT / 25, "durations={durations:?}");
 }
