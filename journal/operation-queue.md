@@ -26,10 +26,14 @@ I first wanted a deep queue at the store, to keep it busy. But when a request wi
 | Refusing by the running count divided by the rate of completions | A burst arrives before any rate is known, and the rate is near zero for the seconds in which recovery preempts operations |
 | Newest first | It keeps latency low, but refuses much of a mass wake that would have finished in time |
 
-85% of the refusals came within a second. Sleeps do not queue, since the admitted wakes bound them.
+On real processes, 35 lifetimes a second for 160 s, with 25 writes a second in each partition of `dev-store`, one run each: the previous build finished 19, and none after the first minute. With the queue, 994 finished,
+79 to 114 in each 20 s until the backlog ended 31 s after the load. Only forks were refused, 81% of them within a second.
+
+In the simulation, 85% of the refusals came within a second. Sleeps do not queue, since the admitted wakes bound them.
 
 ## Limits
 
+- While a request window limits operations, only 16 start without queueing.
 - Operations that arrive before the first 503 all start. If they alone need more than `api-timeout`, they time out, once.
 - An admitted fork or wake of the overloading owner waits for 15 to 45 s.
 - A forwarded request has its tenant, but not its token's prefix, so the `prefix=` tokens without a tenant share one turn on the other host.

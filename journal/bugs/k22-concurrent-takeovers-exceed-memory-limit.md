@@ -75,3 +75,7 @@ no delay bounds, and the vectors that repacking builds for each record of a pass
 **Tests.** `concurrent_takeovers_keep_their_indexes_within_the_memory_limit`, those in `rules/recovery/passes.rs`, and
 `crashes/single_takeover_exceeds_memory_limit.py`, `crashes/takeover_rss_exceeds_memory_bound.py` and
 `crashes/takeover_rss_exceeds_bound_in_later_passes.py`.
+
+**Threads' heaps.** On 32 cores the growth was again 129 to 142 MiB, against the bound of 137. Each pool now has one thread for each 16 MiB of the limit, from 4 to 16, which gave 129, 131 and 135.
+[Pages of their own for large blocks](k627-idle-connections-hold-memory.md#the-remainder) then gave 113, 114 and 118. A host with a limit below 256M therefore compresses and recovers on fewer cores, which was not timed.
+The tests are `small_memory_limit_has_the_threads_of_a_small_machine` and that of K627.

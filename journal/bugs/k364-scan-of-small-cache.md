@@ -22,3 +22,17 @@ its first frames twice, which counts as reuse: it does, but only up to 128 KiB, 
 **Lead.** Count the segments of the scan that `find_probation_victim` promotes as reread, and what marked them.
 
 **Decision.** The manual states the measured figures. The script, which asserted a quarter, was `tests/reproductions/upgrade/small_cache_scan_evicts_idle_data.py` in 843c511.
+
+## The cause, and the fix
+
+A trace of the evictions showed that the scan itself evicted 35 of 224 segments, and that none of its own was promoted. The rest were evicted afterwards, by the idle disk's own misses.
+A reader that has caught up with its readahead gets the frames from the request, not from the cache. They stayed "prefetched and unread", which rule 3 spares, so data in use was evicted instead.
+
+After a prefetch's insert, the frames that a read has asked for are now marked as delivered. That is separate from the mask of read blocks, since the reader may still read the rest of a frame, which is no reread.
+The script then measured 0 to 9% in eight runs.
+
+My first fix inserted a whole range of readahead as unprotected if a read had asked for any of it. That measured 12, 75, 75 and 87%, probably because its unread rest was evicted, fetched again and so promoted.
+
+**Cost.** Two lookups in the index for each such frame.
+
+**Test.** `readahead_that_a_scan_has_consumed_is_evicted_before_data_in_use` allows 3%. It measured 0.9%, and 5.8% without the fix.

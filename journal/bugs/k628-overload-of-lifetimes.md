@@ -6,6 +6,6 @@
 
 **Fix.** [A queue](../operation-queue.md) before the operations, which refuses the excess without effect.
 
-**Cost.** None while no more than 16 requests of operations wait for the store. A wake that would have finished in the last quarter of its timeout is now refused.
+**Cost.** None while the store does not throttle, and few requests of operations wait for a connection. A wake that would have finished in the last quarter of its timeout is now refused.
 
 **Test.** `excess_lifetimes_are_refused_early_and_the_others_finish`. Without the queue, 0 lifetimes finished instead of 622.

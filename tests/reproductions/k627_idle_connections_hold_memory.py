@@ -1,4 +1,4 @@
-"""K627: after a burst of uncached reads, a host without an awake disk holds several times its documented memory until its store connections expire.
+"""K627: after a burst of uncached reads, a host without an awake disk holds more than its documented memory, in partly used pages of the allocator.
 
 The host has --memory-limit=32M, --page-cache-size=16M and --cache-size=64M, so its bound without guests is about 81 MiB.
 
@@ -71,7 +71,7 @@ def find_bug(is_control: bool) -> tuple[bool, str]:
                 f"anonymous RSS {samples[-1]} MiB, {len(os.listdir(f'/proc/{host.process.pid}/fd'))} descriptors"
             )
         return (
-            samples[2] - idle_mib > 2 * DOCUMENTED_MIB,
+            samples[2] - idle_mib > DOCUMENTED_MIB,
             f"9 s after the drain, RSS is {samples[2]} MiB, and {samples[-1]} after 24 s; {idle_mib} at the start; documented: {DOCUMENTED_MIB}",
         )
 

@@ -82,6 +82,10 @@ pub(crate) enum Verifier {
 }
 
 impl Entry<'_> {
+    pub fn get_block_count(&self) -> u8 {
+        self.nodes[0].block_count.load(Relaxed)
+    }
+
     /// Returns `None` unless the entry has all `block_count` blocks from `first_block`.
     pub fn get_verifier(&self, first_block: usize, block_count: usize) -> Option<Verifier> {
         let words = self.nodes.get(first_block..)?.get(..block_count)?.iter().map(|node| node.checksum.load(Relaxed));

@@ -15,6 +15,8 @@ pub(crate) struct SegmentState {
     /// Bit `n` is set if block `n` has been read.
     read_mask: AtomicU64,
     previous_read_mask: AtomicU64,
+    /// The blocks that a reader got on their way to the cache. It may still read their rest here, which is no reread.
+    delivered_mask: AtomicU64,
     /// How many consecutive reads have overlapped their predecessor.
     overlap_count: AtomicU8,
     /// Whether any of the data was needed twice, which a scan does not cause.
@@ -33,6 +35,7 @@ impl SegmentState {
         atomic::fence(SeqCst);
         self.read_mask.store(0, Relaxed);
         self.previous_read_mask.store(0, Relaxed);
+        self.delivered_mask.store(0, Relaxed);
         self.is_reread.store(false, Relaxed);
     }
 
@@ -48,7 +51,11 @@ impl SegmentState {
     }
 
     pub fn count_read_blocks(&self) -> u32 {
-        self.read_mask.load(Relaxed).count_ones()
+        (self.read_mask.load(Relaxed) | self.delivered_mask.load(Relaxed)).count_ones()
+    }
+
+    pub fn record_delivery(&self, mask: u64) {
+        self.delivered_mask.fetch_or(mask, Relaxed);
     }
 
     pub fn is_reread(&self) -> bool {

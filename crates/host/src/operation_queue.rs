@@ -100,8 +100,9 @@ impl OperationQueue {
         let (sender, receiver) = oneshot::channel();
         {
             let state = &mut *self.state.lock();
-            if state.owners.is_empty() && (self.count_running_operations() < MIN_CONCURRENCY || !self.is_store_behind())
-            {
+            // A burst would start before its first request waits, and a snapshot holds its disk's memory meanwhile.
+            let has_spare_requests = || !(self.get_backlog)().is_limited && !self.is_store_behind();
+            if state.owners.is_empty() && (self.count_running_operations() < MIN_CONCURRENCY || has_spare_requests()) {
                 return Ok(OperationPermit { _running: self.running.clone() });
             }
             if let Some(wait_time) = state.get_wait_time(&owner, kind).filter(|time| *time > max_duration / 4) {
@@ -123,7 +124,7 @@ impl OperationQueue {
     }
 
     fn is_store_behind(&self) -> bool {
-        let Backlog { running_count, waiting_count } = (self.get_backlog)();
+        let Backlog { running_count, waiting_count, .. } = (self.get_backlog)();
         waiting_count > MIN_CONCURRENCY + running_count / WAITING_REQUEST_DIVISOR
     }
 

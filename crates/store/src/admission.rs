@@ -267,6 +267,12 @@ impl Admission {
         self.0.lock().groups.iter().any(|group| !group.queues[class as usize].waiters.is_empty())
     }
 
+    pub fn is_class_limited(&self, class: Class) -> bool {
+        let state = &mut *self.0.lock();
+        state.expire_windows();
+        state.get_queue(Directories::Ordinary, class).window.is_limited()
+    }
+
     pub fn count_waiting_requests(&self, class: Class) -> usize {
         self.0.lock().groups.iter().map(|group| group.queues[class as usize].waiters.len()).sum()
     }

@@ -5,7 +5,7 @@ mod worker_pool;
 use std::pin::Pin;
 use std::time::Duration;
 
-use az::StrictAs;
+use az::{SaturatingAs, StrictAs};
 use tokio::sync::oneshot;
 
 use self::worker_pool::WorkerPool;
@@ -107,6 +107,14 @@ async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
 /// Added to the nice value of background threads. On a busy core, each gets a quarter of the time.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
 
+/// Each pool has one thread for this much of the memory limit. A thread's allocator heap keeps several MiB of free blocks,
+/// which no other thread can use or release.
+const MEMORY_PER_THREAD: u64 = 16 << 20;
+
+fn count_pool_threads(core_count: usize, memory_limit: u64) -> usize {
+    core_count.min((memory_limit / MEMORY_PER_THREAD).saturating_as()).clamp(4, 16)
+}
+
 /// The production environment: the system's clocks and the current tokio runtime.
 pub struct SystemEnvironment {
     runtime: tokio::runtime::Handle,
@@ -122,19 +130,21 @@ impl SystemEnvironment {
     /// Must be called within a tokio runtime.
     #[expect(clippy::new_without_default, reason = "it depends on the ambient runtime")]
     pub fn new() -> Self {
-        let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16);
+        Self::with_limits(u64::MAX, || usize::MAX)
+    }
+
+    /// Like [`Self::new`], for a host with this `--memory-limit` and [`Environment::get_descriptor_limit`].
+    pub fn with_limits(memory_limit: u64, get_descriptor_limit: fn() -> usize) -> Self {
+        let thread_count =
+            count_pool_threads(std::thread::available_parallelism().map_or(1, usize::from), memory_limit);
         Self {
             runtime: tokio::runtime::Handle::current(),
             workers: WorkerPool::start("compute", thread_count, 0),
             recovery_workers: WorkerPool::start("recovery", thread_count, BACKGROUND_NICE_INCREMENT),
             background_workers: WorkerPool::start("background", thread_count, BACKGROUND_NICE_INCREMENT),
             background_io_workers: WorkerPool::start("background-io", thread_count, BACKGROUND_NICE_INCREMENT),
-            get_descriptor_limit: || usize::MAX,
+            get_descriptor_limit,
         }
-    }
-
-    pub fn with_descriptor_limit(self, get_descriptor_limit: fn() -> usize) -> Self {
-        Self { get_descriptor_limit, ..self }
     }
 }
 
@@ -190,4 +200,9 @@ async fn background_jobs_have_a_lower_priority_and_delay_no_compute_job() {
     assert_eq!(environment.run_job(Pool::Recovery, get_nice_value).await, expected_value);
     drop(guard);
     assert_eq!(jobs.pop().unwrap().await, expected_value);
+}
+
+#[test]
+fn small_memory_limit_has_the_threads_of_a_small_machine() {
+    assert_eq!([8, 64, 128, 1024].map(|mebibytes| count_pool_threads(32, mebibytes << 20)), [4, 4, 8, 16]);
 }

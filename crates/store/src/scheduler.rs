@@ -75,6 +75,8 @@ async fn enter_queue(shared_queue: &SharedQueue, owner: u128, concurrency_limit:
 pub struct Backlog {
     pub running_count: usize,
     pub waiting_count: usize,
+    /// Whether a request window limits those for ordinary directories.
+    pub is_limited: bool,
 }
 
 /// The right to have one request in flight.
@@ -128,8 +130,9 @@ impl Scheduler {
 
     pub fn get_backlog(&self, class: Class) -> Backlog {
         let window_count: usize = self.admissions.iter().map(|admission| admission.count_waiting_requests(class)).sum();
+        let is_limited = self.admissions.iter().any(|admission| admission.is_class_limited(class));
         let queue = self.queues[class as usize].lock();
-        Backlog { running_count: queue.running_count, waiting_count: window_count + queue.waiters.len() }
+        Backlog { running_count: queue.running_count, waiting_count: window_count + queue.waiters.len(), is_limited }
     }
 
     pub fn is_recovery_waiting(&self) -> bool {

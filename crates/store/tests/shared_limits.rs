@@ -75,8 +75,12 @@ impl Backend for LimitedBackend {
 }
 
 fn connect_hosts(host_count: usize) -> Vec<Arc<Store>> {
+    connect_hosts_with_seed(host_count, 0)
+}
+
+fn connect_hosts_with_seed(host_count: usize, seed: u64) -> Vec<Arc<Store>> {
     let buckets = Mutex::new(PARTITION_RATES.map(|rate| [(rate, Instant::now()); PARTITION_COUNT]));
-    let backend = Arc::new(LimitedBackend { random: Random::new(0), buckets });
+    let backend = Arc::new(LimitedBackend { random: Random::new(seed), buckets });
     let connect_host = |seed| Arc::new(Store::new(backend.clone(), Arc::new(Process::new(seed as u64))));
     (0..host_count).map(connect_host).collect()
 }
@@ -205,9 +209,20 @@ async fn burst_of_wakes_uses_the_write_limit_fully() {
     assert!(seconds <= 7.5, "seconds={seconds}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn readers_of_a_hot_directory_delay_neither_a_takeover_nor_the_reads_of_other_partitions() {
-    let stores = connect_hosts(HOST_COUNT);
+#[test]
+fn readers_of_a_hot_directory_delay_neither_a_takeover_nor_the_reads_of_other_partitions() {
+    let run_seed = |seed| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(measure_takeover_steps_beside_hot_readers(seed))
+    };
+    // The store can refuse one request many times in a row.
+    let slow_steps = Vec::from_iter((0..25).flat_map(run_seed).filter(|seconds| *seconds > 0.7));
+    assert!(slow_steps.len() <= 1, "slow_steps={slow_steps:?}");
+}
+
+/// Returns the seconds of each step.
+async fn measure_takeover_steps_beside_hot_readers(seed: u64) -> Vec<f64> {
+    let stores = connect_hosts_with_seed(HOST_COUNT, seed);
     let hot_reads = start_readers(&stores, Class::DemandRead, 100, "base");
     start_readers(&stores, Class::Prefetch, 50, "base");
     let is_in_other_partition = |directory: &String| get_partition(&format!("{directory}/")) != get_partition("base/");
@@ -218,15 +233,17 @@ async fn readers_of_a_hot_directory_delay_neither_a_takeover_nor_the_reads_of_ot
     sleep(Duration::from_secs(5)).await;
     // The hot partition allows 27,500 reads in that time, and a request takes up to 200 ms.
     let [(hot_read_count, _), (_, other_p99)] = [&hot_reads, &other_reads].map(Latencies::take_summary);
-    assert!(hot_read_count >= 24_000 && other_p99 <= 200, "hot_read_count={hot_read_count} other_p99={other_p99}");
+    assert!(
+        hot_read_count >= 24_000 && other_p99 <= 200,
+        "seed={seed} hot_read_count={hot_read_count} other_p99={other_p99}"
+    );
     // Each step of a takeover waits for all its requests, so five take at least 1 s.
-    let mut total_seconds = 0.0;
+    let mut steps = Vec::new();
     for _ in 0..5 {
-        let seconds = measure_burst(&stores[..1], Class::Recovery, 200, "r").await;
-        assert!(seconds <= 1.1, "seconds={seconds}");
-        total_seconds += seconds;
+        steps.push(measure_burst(&stores[..1], Class::Recovery, 200, "r").await);
     }
-    assert!(total_seconds <= 3.0, "total_seconds={total_seconds}");
+    assert!(steps.iter().sum::<f64>() <= 3.0, "seed={seed} steps={steps:?}");
+    steps
 }
 
 #[tokio::test(start_paused = true)]

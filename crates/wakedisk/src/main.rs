@@ -18,7 +18,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::commands::{ClientCommand, deletion, disks, hosts, lifecycle, maintenance, transfers};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Durable block disks for microVMs that sleep in object storage and wake on any host
 #[derive(Parser)]

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use az::SaturatingAs;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
-use wakedisk_store::{Class, Direction, Store};
+use wakedisk_format::PackId;
+use wakedisk_format::keys::format_pack_key;
+use wakedisk_store::{Class, Direction, Requester, Store};
 
 use super::backlog::Backlog;
 use super::window::PrefetchWindow;
@@ -171,9 +173,11 @@ impl HedgeBudget {
         1 + extra_count.saturating_as::<usize>()
     }
 
-    /// Overtaking a prefetch is a form of hedging, and has the same budget.
-    pub fn may_overtake_prefetch(&self) -> bool {
-        self.hedge_count > 1 && self.hedges.lock().get_token_count() >= MAX_HEDGE_BURST / 4.0
+    /// Overtaking a prefetch is a form of hedging, with the same conditions and budget. While GETs are scarce, a read must
+    /// not spend one on a frame of `pack` when the prefetch gets a whole range for it.
+    pub fn may_overtake_prefetch(&self, requester: Requester, pack: PackId) -> bool {
+        self.store.is_hedged(requester, Direction::Read, &format_pack_key(pack), self.hedge_count)
+            && self.hedges.lock().get_token_count() >= MAX_HEDGE_BURST / 4.0
     }
 }
 

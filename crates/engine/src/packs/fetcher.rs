@@ -289,7 +289,8 @@ impl Fetcher {
         let range_count = coalesce_ranges(locations.iter().map(|location| (*location, ())).collect()).len();
         let is_hedged = range_count <= MAX_HEDGED_RANGE_COUNT;
         'claim: loop {
-            let may_overtake = is_small && is_hedged && self.reader.hedges.may_overtake_prefetch();
+            let may_overtake =
+                is_small && is_hedged && self.reader.hedges.may_overtake_prefetch(requester, locations[0].pack);
             let (cells, mut claimed) = self.in_flight.claim_entries(locations, &source, may_overtake);
             let needed: BTreeSet<Location> = claimed.iter().map(|(location, _)| *location).collect();
             if may_overtake {
@@ -332,7 +333,7 @@ impl Fetcher {
     pub fn start_hedged_fetch(self: &Arc<Self>, requester: Requester, keys: &DiskKeys, fragments: &[Fragment]) {
         let locations = fragments.iter().map(|fragment| fragment.location);
         let missing = Vec::from_iter(locations.filter(|location| self.is_missing(*location)));
-        if self.reader.hedges.may_overtake_prefetch() {
+        if missing.first().is_some_and(|first| self.reader.hedges.may_overtake_prefetch(requester, first.pack)) {
             for entries in coalesce_ranges(self.in_flight.claim_entries(&missing, &Source::Demand, false).1) {
                 let range = self.in_flight.guard_range(entries);
                 self.environment.spawn(self.clone().fetch_range(
@@ -466,11 +467,16 @@ impl Fetcher {
     }
 
     /// Writes prefetched `frames`, whose memory the caller accounts for, to the cache, at a lower priority than flushes.
-    /// Waits for at most `STALL_THRESHOLD`.
-    pub async fn insert_reserved_frames(&self, owner: u128, frames: Frames) {
+    /// They are those of `range`. Waits for at most `STALL_THRESHOLD`.
+    pub async fn insert_reserved_frames(&self, owner: u128, range: &ClaimedRange, frames: Frames) {
         if !frames.is_empty() {
             let cache = self.cache.clone();
             self.prefetch_writes.run_job(&self.environment, move || cache.insert_frames(owner, true, &frames)).await;
+            for location in range.list_demanded_entries() {
+                [get_frame_key(location), get_encoded_key(location)]
+                    .iter()
+                    .for_each(|key| self.cache.record_delivery(key));
+            }
         }
     }
 

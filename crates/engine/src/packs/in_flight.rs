@@ -36,6 +36,8 @@ pub(crate) enum Source {
 struct Claim {
     cell: EntryCell,
     source: Source,
+    /// Whether a [`Source::Demand`] has asked for the entry.
+    is_demanded: bool,
 }
 
 #[derive(Default)]
@@ -52,6 +54,12 @@ pub(crate) struct ClaimedRange {
 impl ClaimedRange {
     pub fn get_pack(&self) -> PackId {
         self.entries[0].0.pack
+    }
+
+    /// Lists the entries that a read has asked for, and so gets without the cache.
+    pub fn list_demanded_entries(&self) -> Vec<Location> {
+        let (claims, locations) = (self.in_flight.claims.lock(), self.entries.iter().map(|(location, _)| *location));
+        locations.filter(|location| claims.get(location).is_some_and(|claim| claim.is_demanded)).collect()
     }
 
     pub fn get_bytes(&self) -> Range<u64> {
@@ -93,8 +101,9 @@ impl InFlight {
             let mut is_claimed = false;
             let claim = claims.entry(*location).or_insert_with(|| {
                 is_claimed = true;
-                Claim { cell: EntryCell::default(), source: source.clone() }
+                Claim { cell: EntryCell::default(), source: source.clone(), is_demanded: false }
             });
+            claim.is_demanded |= matches!(source, Source::Demand);
             match (source, &claim.source) {
                 _ if claim.cell.initialized() => {}
                 (Source::Demand, Source::Prefetch(demanded)) if !may_overtake_prefetch => demanded.notify_one(),

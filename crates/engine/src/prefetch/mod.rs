@@ -326,10 +326,10 @@ impl Plan {
             // After a failure, the reads that wait for the range send their own requests.
             let Some(bytes) = reader.try_read_span(permit, &range.entries).await else { return };
             drop(window);
-            let Some((frames, _range)) = fetcher.complete_prefetch(keys, range, bytes, form).await else { return };
+            let Some((frames, range)) = fetcher.complete_prefetch(keys, range, bytes, form).await else { return };
             drop(reservation);
             match memory {
-                Some(_memory) => fetcher.insert_reserved_frames(cache_owner, frames).await,
+                Some(_memory) => fetcher.insert_reserved_frames(cache_owner, &range, frames).await,
                 None => fetcher.insert_frames(cache_owner, frames).await,
             }
         });

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use az::SaturatingAs;
 use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use tokio::time::Instant;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_engine::{Disk, EngineConfig, WakeMode};
@@ -463,4 +465,74 @@ async fn busy_host_queues_histories_but_not_wakes_and_bounds_the_wait_of_reads()
             _ = join_all(["busy-0", "busy-1", "busy-2"].map(run_flushes)) => unreachable!(),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_share_their_prefetch_while_the_store_throttles() {
+    const DISK_COUNT: u64 = 40;
+    const CHUNK_COUNT: u64 = 64;
+    const READS_PER_SECOND: f64 = 40.0;
+    let list_blocks = || (0..CHUNK_COUNT).map(|index| index * 7 % CHUNK_COUNT * 16);
+    let cluster = Cluster::with_cache(CACHE_CAPACITY);
+    let names = Vec::from_iter((0..DISK_COUNT).map(|index| format!("disk-{index}")));
+    let writer = start_host(&cluster, |_| {}).await;
+    let images = join_all(names.iter().map(|name| writer.create_filled_disk(name, CHUNK_COUNT * 16))).await;
+    let run_cold_starts = async |host: &Host| {
+        let run_cold_start = async |(name, image): (&String, _)| {
+            read_blocks(&*host.wake_disk(name).await, image, list_blocks()).await;
+            host.sleep_disk(name).await;
+        };
+        join_all(names.iter().zip(&images).map(run_cold_start)).await;
+    };
+    run_cold_starts(&start_host(&cluster, |config| config.read_around_size = 0).await).await;
+    let host = start_host(&cluster, |config| config.read_around_size = 0).await;
+    let (mut balance, mut refilled_at) = (0.0, Instant::now());
+    host.connection.set_interceptor(move |request| {
+        (request.method == Method::Get && request.key.starts_with("packs/")).then_some(())?;
+        let elapsed = std::mem::replace(&mut refilled_at, Instant::now()).elapsed();
+        balance = READS_PER_SECOND.min(balance + elapsed.as_secs_f64() * READS_PER_SECOND);
+        let is_accepted = balance >= 1.0;
+        balance -= f64::from(is_accepted);
+        (!is_accepted).then_some(Fault::Refuse(wakedisk_store::StoreError::Throttled))
+    });
+    let start_time = Instant::now();
+    run_cold_starts(&host).await;
+    // One GET for each read would take 64 s.
+    assert!(start_time.elapsed() < Duration::from_secs(16), "duration={:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn readahead_that_a_scan_has_consumed_is_evicted_before_data_in_use() {
+    const CACHE_BLOCK_COUNT: u64 = 4096 * 4;
+    const IDLE_BLOCK_COUNT: u64 = CACHE_BLOCK_COUNT / 8 * 7;
+    let cluster = Cluster::with_cache(CACHE_BLOCK_COUNT * BLOCK_BYTES);
+    let writer = start_host(&cluster, |_| {}).await;
+    for (name, block_count) in [("idle", IDLE_BLOCK_COUNT), ("scanned", 2 * CACHE_BLOCK_COUNT)] {
+        let (disk, mut data) = (writer.create_awake_disk(name).await, vec![0; 256 * BLOCK_SIZE]);
+        for index in 0..block_count / 256 {
+            SmallRng::seed_from_u64(index).fill_bytes(&mut data);
+            disk.write(index * 256 * BLOCK_BYTES, data.clone().into()).await.unwrap();
+        }
+        writer.sleep_disk(name).await;
+    }
+    let host = start_host(&cluster, |config| (config.read_around_size, config.history_size) = (0, 0)).await;
+    let (idle_disk, scanned_disk) = (host.wake_disk("idle").await, host.wake_disk("scanned").await);
+    let chunk_count = IDLE_BLOCK_COUNT / 16;
+    let measure_miss_ratio = async |is_reversed| {
+        let mut miss_count = 0;
+        for index in (0..chunk_count).map(|index| if is_reversed { chunk_count - 1 - index } else { index }) {
+            let start_time = Instant::now();
+            idle_disk.read(index * 337 % chunk_count * CHUNK_SIZE, 16 * BLOCK_SIZE).await.unwrap();
+            miss_count += u32::from(start_time.elapsed() >= LATENCY);
+        }
+        f64::from(miss_count) / chunk_count as f64
+    };
+    for _ in 0..3 {
+        measure_miss_ratio(false).await;
+    }
+    for index in 0..2 * CACHE_BLOCK_COUNT / 256 {
+        scanned_disk.read(index * 256 * BLOCK_BYTES, 256 * BLOCK_SIZE).await.unwrap();
+    }
+    let miss_ratio = measure_miss_ratio(true).await;
+    assert!(miss_ratio < 0.03, "miss_ratio={miss_ratio}");
 }

@@ -87,8 +87,10 @@ pub async fn start_daemon(
         default_limits: settings.limits.get_default_limits(),
         backup: settings.backup.to_config(settings.api.allow_cleartext_tokens)?,
     };
-    let environment =
-        Arc::new(SystemEnvironment::new().with_descriptor_limit(wakedisk_export::get_unreserved_descriptor_count));
+    let environment = Arc::new(SystemEnvironment::with_limits(
+        config.engine.memory_limit,
+        wakedisk_export::get_unreserved_descriptor_count,
+    ));
     let dependencies = DaemonDependencies {
         key_store,
         backend,

@@ -35,6 +35,9 @@ use self::dialer::Dialer;
 
 /// Shorter than the server's idle timeout, so that a request rarely meets a connection that is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each idle connection keeps its buffers, so those beyond this many in a pool have a shorter timeout.
+const MAX_LONG_IDLE_COUNT: usize = 64;
+const EXCESS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -57,7 +60,9 @@ impl Pool {
     fn take_connection(&self) -> Option<Connection> {
         loop {
             let mut idle = self.0.lock();
-            let expired_count = idle.partition_point(|(_, used_at)| used_at.elapsed() >= POOL_IDLE_TIMEOUT);
+            let count_older = |timeout| idle.partition_point(|(_, used_at)| used_at.elapsed() >= timeout);
+            let excess_count = count_older(EXCESS_IDLE_TIMEOUT).min(idle.len().saturating_sub(MAX_LONG_IDLE_COUNT));
+            let expired_count = count_older(POOL_IDLE_TIMEOUT).max(excess_count);
             let (expired, newest) = (Vec::from_iter(idle.drain(..expired_count)), idle.pop_back());
             drop((idle, expired));
             let (mut connection, _) = newest?;

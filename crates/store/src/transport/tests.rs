@@ -222,3 +222,18 @@ async fn large_response_does_not_grow_the_read_buffer_that_an_idle_connection_ke
     let max_size = frame_sizes.iter().max().unwrap();
     assert!(frame_sizes.iter().sum::<usize>() == BODY_SIZE && *max_size <= 128 << 10, "max_size={max_size}");
 }
+
+#[tokio::test]
+async fn pool_closes_the_connections_of_a_burst_before_the_others() {
+    let (address, _) = start_server(async |mut stream| drop(read_head(&mut stream).await));
+    let dialer =
+        Dialer::new(&ClientOptions::new().with_proxy_url("http://unused.invalid").with_proxy_excludes("127.0.0.1"));
+    let (dialer, origin, pool) = (dialer.unwrap(), format!("http://{address}/").parse().unwrap(), Pool::default());
+    let mut connections = Vec::new();
+    for _ in 0..MAX_LONG_IDLE_COUNT + 10 {
+        connections.push(dialer.connect(&origin).await.unwrap());
+    }
+    pool.0.lock().extend(connections.into_iter().map(|connection| (connection, Instant::now() - EXCESS_IDLE_TIMEOUT)));
+    assert!(pool.take_connection().is_some());
+    assert_eq!(pool.0.lock().len(), MAX_LONG_IDLE_COUNT - 1);
+}

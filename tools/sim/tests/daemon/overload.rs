@@ -6,10 +6,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wakedisk_api::{ApiError, Client, ErrorKind, WakeRequest};
 use wakedisk_store::StoreError;
-use wakedisk_test_support::{Fault, Method};
+use wakedisk_test_support::{Fault, FaultRates, Method};
 
-use crate::DISK_SIZE;
 use crate::fixture::{Cluster, Host};
+use crate::{DISK_SIZE, create_awake_disk};
 
 const WRITES_PER_SECOND: f64 = 60.0;
 
@@ -85,4 +85,30 @@ async fn excess_lifetimes_are_refused_early_and_the_others_finish() {
     for (start, end, result) in run_lifetimes(&host.client, "later", 1.0, 10).await {
         assert!(result.is_ok() && end - start < 10.0, "start={start} end={end} result={result:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_snapshots_on_a_throttling_store_occupies_few_disks_at_a_time() {
+    let [host] = Cluster::default().start_hosts().await;
+    let names = Vec::from_iter((0..100).map(|index| format!("disk-{index}")));
+    join_all(names.iter().map(|name| create_awake_disk(&host, name))).await;
+    host.connection.set_latency(30..90);
+    host.connection.set_fault_rates(FaultRates { throttled: 0.33, ..FaultRates::default() });
+    for index in 0..20 {
+        host.client.create_disk(&format!("other-{index}"), DISK_SIZE).await.unwrap();
+    }
+    let mut max_waiting_count = 0;
+    let sample_backlog = async {
+        loop {
+            max_waiting_count = host.daemon.engine.get_operation_backlog().waiting_count.max(max_waiting_count);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        results = join_all(names.iter().map(|name| host.client.create_snapshot(name, "point"))) => {
+            results.into_iter().for_each(|result| drop(result.unwrap()));
+        }
+        () = sample_backlog => {}
+    }
+    assert!(max_waiting_count < 50, "max_waiting_count={max_waiting_count}");
 }
