@@ -4,8 +4,8 @@
 
 **Cause.** The search used the log stores of all listed hosts, but only this host's servers.
 
-**Fix.** It asks the members of every listed log's groups, under each id that those logs have for the bucket. A server that no host names cannot be found.
+**Fix.** It asks the members of every listed log's groups, under each id that those logs have for the bucket. That [was incomplete](k936-discard-misses-last-log-server.md).
 
 **Cost.** A listing on each of those servers, only behind a lost descriptor.
 
-**Test.** `discard_behind_a_lost_descriptor_finds_the_servers_of_other_hosts`, seen to fail without the fix.
+**Test.** `discard_behind_a_lost_descriptor_finds_servers_that_only_other_hosts_have`, seen to fail without the fix.

@@ -24,7 +24,7 @@ use crate::bucket::{
     DeleteError, Deleter, DescriptorStore, FormatGate, GcQueue, HeadIndex, HeadStore, IndexWriter, KeyGroup,
     LogServers, LogStore, LogStoreConnector, LogStores, Precondition, SlotStore,
 };
-use crate::config::EngineConfig;
+use crate::config::{EngineConfig, StartKind};
 use crate::disk::{CheckpointerServices, Disk, DiskServices, OpenDisks, WritebackServices, run_writeback};
 use crate::error::Result;
 use crate::fsck::{Fsck, FsckOptions, FsckReport};
@@ -110,8 +110,17 @@ impl Engine {
 
     pub async fn finish_start(&self) -> Result<()> {
         self.wait_for_log().await;
-        // A finalization that began before this host's log was listed does not wait for it.
-        if !self.gate.confirm_format_6().await? {
+        // A finalization that began before this host's log was listed does not wait for it, also that of a later release.
+        // It does wait for the guests of a restart, and the predecessor checks the stage in a hand-over.
+        if !self.gate.has_format_6() || self.config.start_kind == StartKind::WithoutGuests {
+            self.gate.read_stage().await?;
+        }
+        let (descriptors, locations) = (self.descriptors.clone(), self.config.get_log_locations());
+        if !locations.log_servers.is_empty() || !locations.log_stores.is_empty() {
+            self.supervisor
+                .spawn_task("log locations", async move { descriptors.write_log_locations(&locations).await });
+        }
+        if !self.gate.has_format_6() {
             self.supervisor.spawn_task("format poll", self.gate.clone().poll_until_finalized());
         }
         Ok(())

@@ -53,6 +53,7 @@ impl Invariants for crate::QuotaLedger {}
 impl Invariants for crate::PurgeNotice {}
 impl Invariants for Marker {}
 impl Invariants for crate::HolderBatch {}
+impl Invariants for crate::LogLocations {}
 impl Invariants for crate::HeadEntry {}
 impl Invariants for KeyStoreBinding {}
 impl Invariants for crate::KeyStoreOwner {}

@@ -64,8 +64,8 @@ pub use log_servers::{
     BatchId, SERVER_GROUP_SIZES, SERVER_WRITE_QUORUM, ServerGroup, ServerMember, decode_batch_index, encode_batch_index,
 };
 pub use log_stores::{
-    GroupEnds, GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogStoreAddress, WRITE_QUORUM,
-    get_first_lane,
+    GroupEnds, GroupLane, GroupMarker, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogLocations, LogStoreAddress,
+    WRITE_QUORUM, get_first_lane,
 };
 pub use manifest::{BlockMask, ChangeSet, Fragment, FragmentTable, LocationTable, ManifestRef, Masks, PackUsage};
 pub use object::{

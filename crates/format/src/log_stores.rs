@@ -21,6 +21,15 @@ pub struct LogStoreAddress {
     pub endpoint: String,
 }
 
+/// Where the logs of some hosts are, besides the main bucket.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogLocations {
+    /// The id under which the servers have their streams.
+    pub bucket_id: crate::BucketId,
+    pub log_servers: Vec<String>,
+    pub log_stores: Vec<LogStoreAddress>,
+}
+
 impl std::fmt::Display for LogStoreAddress {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{}{}{}", self.url, if self.endpoint.is_empty() { "" } else { " at " }, self.endpoint)

@@ -111,6 +111,7 @@ define_object!(crate::QuotaLedger, version = 5, schema::QuotaLedgerMessage, refu
 define_object!(crate::PurgeNotice, version = 3, schema::PurgeNoticeMessage, refuse_format_1);
 define_object!(Marker, version = 2, schema::EmptyMessage, format1::parse_marker);
 define_object!(crate::HolderBatch, version = 3, schema::HolderBatchMessage, refuse_format_1);
+define_object!(crate::LogLocations, version = 3, schema::LogLocationsMessage, refuse_format_1);
 define_object!(HeadEntry, version = 2, schema::HeadEntryMessage, refuse_format_1);
 define_object!(CordonState, version = 3, schema::CordonStateMessage, refuse_format_1);
 define_object!(GroupMarker, version = 3, schema::GroupMarkerMessage, refuse_format_1);

@@ -40,6 +40,7 @@ pub fn check_section(input: &[u8]) -> AcceptedKinds {
     checker.check_object::<GcAudit>("gc audit");
     checker.check_object::<PurgeNotice>("gc purge notice");
     checker.check_object::<HolderBatch>("holder batch");
+    checker.check_object::<LogLocations>("log locations");
     checker.check_object::<QuotaLedger>("quota ledger");
     checker.check_object::<Marker>("marker");
     checker.check_object::<HeadEntry>("head entry");

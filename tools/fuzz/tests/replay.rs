@@ -93,6 +93,7 @@ fn replays_stored_objects_of_every_version() {
         ("gc audit", GcAudit::VERSION),
         ("gc purge notice", PurgeNotice::VERSION),
         ("holder batch", HolderBatch::VERSION),
+        ("log locations", LogLocations::VERSION),
         ("quota ledger", QuotaLedger::VERSION),
         ("marker", Marker::VERSION),
         ("head entry", HeadEntry::VERSION),
@@ -109,6 +110,7 @@ fn replays_stored_objects_of_every_version() {
     let kinds_after_format_1 = [
         "bucket format",
         "holder batch",
+        "log locations",
         "quota ledger",
         "head entry",
         "group marker",

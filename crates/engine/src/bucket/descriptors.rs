@@ -58,7 +58,7 @@ fn format_superseded_marker_key(log_id: LogId) -> String {
 }
 
 pub(crate) struct DescriptorStore {
-    store: Arc<Store>,
+    pub(super) store: Arc<Store>,
     hedges: Arc<HedgeBudget>,
     environment: Arc<dyn Environment>,
     created_log_ids: Mutex<BTreeSet<LogId>>,

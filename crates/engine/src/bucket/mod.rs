@@ -20,6 +20,7 @@ mod index_writer;
 mod key_ranges;
 mod listing;
 mod locations;
+mod log_locations;
 mod log_servers;
 mod log_stores;
 mod omitted_heads;

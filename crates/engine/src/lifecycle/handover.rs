@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
-use wakedisk_format::{AttachmentId, DiskKey, DiskName, Head, Holder, LogDescriptor, LogId};
+use wakedisk_format::{AttachmentId, DiskKey, DiskName, Features, Head, Holder, LogDescriptor, LogId};
 use wakedisk_journal::WriteJournal;
 use wakedisk_store::{Class, ETag, Object};
 
 use super::DiskManager;
-use crate::bucket::{HeadStore, HeadWrite, HolderEntryGuard, StoredHead};
+use crate::bucket::{FormatStage, HeadStore, HeadWrite, HolderEntryGuard, StoredHead};
 use crate::disk::Disk;
 use crate::error::{EngineError, Result};
 use crate::log::Log;
@@ -86,8 +86,14 @@ impl DiskManager {
     }
 
     pub async fn resolve_handover_target(&self, log_id: LogId) -> Result<HandoverTarget> {
-        let LogDescriptor { host_name, api_url, .. } =
+        let LogDescriptor { host_name, api_url, features, host_version, .. } =
             self.descriptors.read_descriptor(Class::Control, log_id).await?.descriptor;
+        // Release 0.5.0 reads the stage only before it opens its log. A finalization that this read misses lists that log.
+        if !features.contains(Features::READS_FORMAT_6) && self.gate.read_stage().await? > FormatStage::Format5 {
+            let message =
+                format!("the new process is of release {host_version}, which cannot use a bucket of format 6");
+            return Err(EngineError::Conflict(message));
+        }
         // The log's own numbers count from 1, and another target may have the same log.
         let first_number = (1 << 62) + (self.environment.generate_random() >> 2);
         let holder = Holder { log_id, host_name, api_url, number: 0 };

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wakedisk_format::{
-    BucketId, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogId, LogState, LogStoreAddress,
-    ServerGroup, ServerMember, get_first_lane,
+    BucketId, LANES_PER_RANGE, LOG_STORE_COUNT, LaneGroup, LogDescriptor, LogId, LogLocations, LogState,
+    LogStoreAddress, ServerGroup, ServerMember, get_first_lane,
 };
 use wakedisk_store::Class;
 
@@ -55,36 +55,43 @@ impl Recoverer {
         Ok(())
     }
 
-    /// Returns the replacement `descriptor` with the log's newest checkpoint table, and with its streams and lanes in the log
-    /// servers and log stores of this host and of the other listed hosts. Those prove nothing, so the result is only for a
-    /// salvage, and must not be stored.
+    /// Returns the replacement `descriptor` with the log's newest checkpoint table, and with its streams and lanes in any log
+    /// server or log store that the bucket names. Those prove nothing, so the result is only for a salvage, and must not be
+    /// stored.
     pub async fn find_lost_parts(&self, log_id: LogId, descriptor: &LogDescriptor) -> LogDescriptor {
-        let log_ids = self.descriptors.list_logs(Class::Control).await;
-        let logs = join_all(log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id))).await;
-        let logs = Vec::from_iter(logs.into_iter().flatten().flatten().map(|log| log.descriptor));
-        let (bucket_id, server_groups) = self.find_server_groups(log_id, &logs).await;
+        let locations = self.list_log_locations().await;
+        let (bucket_id, server_groups) = self.find_server_groups(log_id, &locations).await;
         let table_number = self.slots.find_newest_table(Class::Recovery, log_id).await;
-        copy_with_sources(
-            descriptor,
-            table_number,
-            bucket_id,
-            server_groups,
-            self.find_lane_groups(log_id, &logs).await,
-        )
+        let lane_groups = self.find_lane_groups(log_id, &locations).await;
+        copy_with_sources(descriptor, table_number, bucket_id, server_groups, lane_groups)
     }
 
-    /// Returns the first id of the bucket under which the servers of this host and of `other_logs` have streams of the log,
+    /// Those of this host come first. A host of release 0.5.0 has recorded its own only in its descriptor.
+    async fn list_log_locations(&self) -> Vec<LogLocations> {
+        let log_ids = self.descriptors.list_logs(Class::Control).await;
+        let logs = join_all(log_ids.into_iter().map(|log_id| self.descriptors.read_listed_descriptor(log_id))).await;
+        let convert_log = |LogDescriptor { bucket_id, server_groups, log_stores, .. }| LogLocations {
+            bucket_id: bucket_id.unwrap_or(self.config.bucket_id),
+            log_servers: server_groups.into_iter().flat_map(|group| group.members).map(|member| member.url).collect(),
+            log_stores,
+        };
+        let listed = logs.into_iter().flatten().flatten().map(|log| convert_log(log.descriptor));
+        [self.config.get_log_locations()]
+            .into_iter()
+            .chain(listed)
+            .chain(self.descriptors.read_log_locations().await)
+            .collect()
+    }
+
+    /// Returns the first id of the bucket under which the servers of `locations` have streams of the log,
     /// with a group of all those servers for each stream.
-    async fn find_server_groups(&self, log_id: LogId, other_logs: &[LogDescriptor]) -> (BucketId, Vec<ServerGroup>) {
-        let other_members = other_logs.iter().flat_map(|log| &log.server_groups).flat_map(|group| &group.members);
-        let urls = BTreeSet::from_iter(other_members.map(|member| &member.url).chain(&self.config.log_servers));
+    async fn find_server_groups(&self, log_id: LogId, locations: &[LogLocations]) -> (BucketId, Vec<ServerGroup>) {
+        let urls = BTreeSet::from_iter(locations.iter().flat_map(|location| &location.log_servers));
         let create_member =
             |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
         let members = Vec::from_iter(urls.into_iter().map(create_member));
         let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
-        let mut other_ids = BTreeSet::from_iter(other_logs.iter().filter_map(|log| log.bucket_id));
-        other_ids.remove(&self.config.bucket_id);
-        for bucket_id in [self.config.bucket_id].into_iter().chain(other_ids) {
+        for bucket_id in remove_duplicates(locations.iter().map(|location| location.bucket_id)) {
             let sources = copy_with_sources(
                 &LogDescriptor::default(),
                 None,
@@ -105,23 +112,27 @@ impl Recoverer {
     async fn find_lane_groups(
         &self,
         log_id: LogId,
-        other_logs: &[LogDescriptor],
+        locations: &[LogLocations],
     ) -> (Vec<LogStoreAddress>, Vec<LaneGroup>) {
         let list_slots = async |address: &LogStoreAddress| {
             let slots = &self.log_stores.connect(address).ok()?.slots;
             timeout(LISTING_TIMEOUT, slots.list_slots(Class::Recovery, log_id, usize::MAX)).await.ok()
         };
-        let mut other_sets = BTreeSet::from_iter(other_logs.iter().map(|log| log.log_stores.clone()));
-        other_sets.remove(&self.config.log_stores);
-        for addresses in [self.config.log_stores.clone()].into_iter().chain(other_sets) {
+        for addresses in remove_duplicates(locations.iter().map(|location| &location.log_stores)) {
             let listings = join_all(addresses.iter().map(&list_slots)).await;
             let groups = build_lane_groups(listings.into_iter().flatten().flatten());
             if !groups.is_empty() {
-                return (addresses, groups);
+                return (addresses.clone(), groups);
             }
         }
         Default::default()
     }
+}
+
+/// Keeps the order of first occurrences.
+fn remove_duplicates<T: Ord + Copy>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut seen = BTreeSet::new();
+    items.filter(|item| seen.insert(*item)).collect()
 }
 
 /// Returns a mirrored group for each one that has any of `slots`. The first slot of each lane is its floor.

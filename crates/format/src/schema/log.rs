@@ -3,8 +3,8 @@
 use super::{ChangeSetMessage, DiskKeyMessage, EmptyMessage, Wire, convert_field, require_field};
 use crate::{
     Claim, CommitEntry, CommitHeader, CommitMode, DiskEpoch, DiskKey, FormatError, GroupEnds, GroupMarker,
-    HeadGenerations, LaneGroup, LogArchive, LogDescriptor, LogState, LogStoreAddress, RecordId, RecoveryOutcome,
-    ServerGroup, ServerMember,
+    HeadGenerations, LaneGroup, LogArchive, LogDescriptor, LogLocations, LogState, LogStoreAddress, RecordId,
+    RecoveryOutcome, ServerGroup, ServerMember,
 };
 
 define_message!(LogDescriptor => DescriptorMessage {
@@ -95,6 +95,12 @@ define_message!(Claim => ClaimMessage {
 define_message!(LogStoreAddress => LogStoreMessage {
     #[prost(string, tag = "1")] url: String,
     #[prost(string, tag = "2")] endpoint: String,
+});
+
+define_message!(LogLocations => LogLocationsMessage {
+    #[prost(bytes = "vec", tag = "1")] bucket_id: IdBytes,
+    #[prost(string, repeated, tag = "2")] log_servers: Vec<String>,
+    #[prost(message, repeated, tag = "3")] log_stores: Vec<LogStoreMessage>,
 });
 
 define_message!(LaneGroup => LaneGroupMessage {

@@ -54,7 +54,8 @@ pub use checkpoint_table::CheckpointTableMessage;
 pub use gc_queue::{GcAuditMessage, GcBatchMessage, GcClockMessage, PurgeNoticeMessage};
 pub use head::{HeadMessage, HeadPaddingMessage, PinMessage, SnapshotDirectoryMessage, SnapshotPageMessage};
 pub use log::{
-    BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, RecordMessage, ReferencesMessage,
+    BatchIndexMessage, CommitHeaderMessage, DescriptorMessage, GroupMarkerMessage, LogLocationsMessage, RecordMessage,
+    ReferencesMessage,
 };
 pub use pages::{ChangeSetMessage, HistoryMessage, TableMessage, UsageMessage};
 pub use quota::QuotaLedgerMessage;

@@ -11,6 +11,7 @@ use wakedisk_api::{
 };
 use wakedisk_bench::Guest;
 use wakedisk_bench::load::{Load, LoadArgs, collect_samples};
+use wakedisk_block::BlockDevice;
 use wakedisk_dev_cluster::{Cluster, ClusterConfig, LogServerConfig, Process, StoreConfig, build_release};
 use wakedisk_dev_store::Settings;
 
@@ -60,6 +61,7 @@ define_tests!(main_bucket, PREVIOUS_VERSION, 0, 0);
 define_tests!(log_stores, PREVIOUS_VERSION, 3, 0);
 define_tests!(log_servers, PREVIOUS_VERSION, 0, 3);
 define_tests!(unfinalized_main_bucket, UNSUPPORTED_VERSION, 0, 0);
+define_tests!(unfinalized_log_stores, UNSUPPORTED_VERSION, 3, 0);
 
 #[derive(Clone, Copy)]
 enum Release {
@@ -207,7 +209,7 @@ async fn finish_load(guests: &[Guest], load: Load) {
     collect_samples(guests, await_with_timeout("the end of the load", load.stop()).await).unwrap();
 }
 
-/// Asserts that the host of `client` cannot take the disk `name`, because its holder's descriptor has `version`.
+/// Asserts that the host of `client` cannot take the disk `name`, because an object has `version`.
 async fn assert_takeover_is_refused(client: &Client, name: &str, version: u8) {
     let error = client.wake_disk(name, &WakeRequest { force: true, ..WakeRequest::default() }).await.unwrap_err();
     assert!(error.message.contains(&format!("it has format version {version}")), "{error}");
@@ -398,6 +400,40 @@ async fn unsupported_release_neither_precedes_nor_replaces_nor_takes_over_a_host
     assert_takeover_is_refused(&client, &guests[0].disk.name, 5).await;
     finish_load(&guests, load).await;
     cluster.fixture.verify_disks(&guests).await;
+}
+
+/// Nothing in a bucket can keep that release from starting.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unsupported_release_cannot_use_the_disks_of_a_finalized_bucket() {
+    let cluster = MixedCluster::start(|_| {}).await;
+    let (process, client) = cluster.start_unsupported_host("first").await;
+    client.create_disk("parent", DISK_SIZE).await.unwrap();
+    let (uri, data) = (client.wake_disk("parent", &WakeRequest::default()).await.unwrap().uri, vec![7; 256 << 10]);
+    wakedisk_nbd::Client::connect(&uri).await.unwrap().write(0, data.clone().into()).await.unwrap();
+    client.create_snapshot("parent", "base").await.unwrap();
+    client.sleep_disk("parent").await.unwrap();
+    client.create_fork("fork", "parent", "base").await.unwrap();
+    client.purge_disk("parent", None).await.unwrap();
+    assert!(process.terminate(TIMEOUT).await.unwrap().success());
+    cluster.add_hosts(Release::Current, 1).await;
+    let (guests, load) = cluster.start_guests(0).await;
+    assert_eq!(cluster.get_client(0).finalize_bucket(drop).await.unwrap().damaged_disk_count, 0);
+
+    let (_process, client) = cluster.start_unsupported_host("late").await;
+    for name in ["fork", &guests[0].disk.name] {
+        assert_takeover_is_refused(&client, name, 5).await;
+        for result in
+            [client.purge_disk(name, None).await.map(drop), client.create_disk(name, DISK_SIZE).await.map(drop)]
+        {
+            assert!(result.as_ref().unwrap_err().message.contains("it has format version"), "{result:?}");
+        }
+    }
+    assert_eq!(client.collect_garbage(GcRequest::default(), drop).await.unwrap().deleted_object_count, 0);
+    finish_load(&guests, load).await;
+    cluster.fixture.verify_disks(&guests).await;
+    let fork = cluster.fixture.connect_guest("fork", 0, false).await;
+    assert_eq!(fork.session.device().read(0, data.len()).await.unwrap(), data);
+    cluster.assert_bucket_is_intact(0).await;
 }
 
 mod privileged {

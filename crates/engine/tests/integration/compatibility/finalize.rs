@@ -175,6 +175,34 @@ async fn refuses_to_start_only_while_a_host_before_0_5_0_runs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hands_no_disk_to_a_process_of_0_5_0_that_has_started_during_the_finalization() {
+    for is_finalized in [false, true] {
+        let cluster = create_format_5_cluster();
+        let host = cluster.start_host().await;
+        if is_finalized {
+            finalize_bucket(&host).await.unwrap();
+        }
+        run_earlier_host(cluster.store.clone(), "0.5.0", 1).await;
+        assert_eq!(host.engine.resolve_handover_target(1.into()).await.is_err(), is_finalized);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_to_start_if_a_later_release_finalizes_the_bucket_meanwhile() {
+    let (cluster, key) = (Cluster::default(), keys::BUCKET_FORMAT_KEY);
+    cluster.start_host().await.engine.shut_down().await.unwrap();
+    let log_object_count = cluster.count_objects(keys::LOGS_PREFIX);
+    let raise_version = async {
+        while cluster.count_objects(keys::LOGS_PREFIX) == log_object_count {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        set_section_version(&cluster.store, key, 0, key.as_bytes(), FORMAT_6_VERSION + 1);
+    };
+    let (result, ()) = tokio::join!(try_start_engine(&cluster), raise_version);
+    assert!(matches!(result, Err(EngineError::UnsupportedFormat(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_to_start_on_a_bucket_of_a_later_release() {
     let (cluster, key) = (Cluster::default(), keys::BUCKET_FORMAT_KEY);
     cluster.start_host().await.engine.shut_down().await.unwrap();

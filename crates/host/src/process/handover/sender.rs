@@ -200,7 +200,7 @@ impl ControlSocket {
         let ready = receive_message(&mut stream).await;
         let ready: Ready = ready.context("the new process failed to start; its log says why")?;
         let target = self.exports.engine.resolve_handover_target(LogId::from(ready.log_id)).await;
-        let target = target.context("cannot find the new process in the store")?;
+        let target = target.context("the new process cannot take the disks")?;
         Ok(SuccessorProcess { stream, target, ready, upgrade: None })
     }
 

@@ -38,20 +38,30 @@ async fn assert_salvaged(host: &Host, images: &[Image], generation: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn discard_behind_a_lost_descriptor_finds_the_servers_of_other_hosts() {
-    let mut scenario = start_scenario().await;
-    let urls = scenario.cluster.log_servers.as_ref().unwrap().list_urls();
-    let _configured_host = scenario.cluster.start_configured_host(|config| config.log_servers = urls).await;
-    sleep_seconds(5).await;
-    for index in 0..20 {
-        scenario.write_and_flush([index]).await;
+async fn discard_behind_a_lost_descriptor_finds_servers_that_only_other_hosts_have() {
+    for is_recorded in [false, true] {
+        let mut scenario = start_scenario().await;
+        sleep_seconds(5).await;
+        let mut configured_hosts = Vec::new();
+        if !is_recorded {
+            // Hosts of release 0.5.0 name their servers only in their descriptors.
+            let (urls, store) = (scenario.cluster.log_servers.as_ref().unwrap().list_urls(), &scenario.cluster.store);
+            configured_hosts.push(scenario.cluster.start_configured_host(|config| config.log_servers = urls).await);
+            sleep_seconds(5).await;
+            store.list_keys("cluster/log-locations/").iter().for_each(|key| store.set_object(key, None));
+        }
+        for index in 0..20 {
+            scenario.write_and_flush([index]).await;
+        }
+        sleep_seconds(2).await;
+        scenario.holder.process.crash();
+        scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+        (0..2).filter(|_| is_recorded).for_each(|index| scenario.get_server(index).kill());
+        let (engine, name) = (&scenario.peer.engine, parse_name("disk"));
+        assert_eq!(engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 20);
+        assert_eq!(engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
+        scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
     }
-    scenario.holder.process.crash();
-    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
-    let (engine, name) = (&scenario.peer.engine, parse_name("disk"));
-    assert_eq!(engine.accept_checkpoint(&name, false).await.unwrap().1.unwrap().known_flush_count, 20);
-    assert_eq!(engine.accept_checkpoint(&name, true).await.unwrap().1.unwrap().known_flush_count, 0);
-    scenario.image.assert_equal(&*scenario.peer.wake_disk("disk").await).await;
 }
 
 #[tokio::test(start_paused = true)]
