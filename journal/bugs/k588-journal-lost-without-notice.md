@@ -5,7 +5,7 @@
 **Cause.** A journal opened its path to grow. Nothing noticed that the path was gone.
 
 **Fix.** It grows with `truncate`, which needs no descriptor. Each second the daemon lists the journals. It counts a missing one as unprotected, creates its socket or marker again, and copies the
-mapping to a new file. The old file is marked as abandoned first, since it may only have been renamed. A crash within that second still ends the guest.
+mapping to a new file. The old file is marked as abandoned first, since it may only have been renamed. A crash within that second still ends the guest, and [K933](k933-deleted-journal-overflows.md) remains.
 
 **Cost.** Two directory listings a second. The disk's writes wait for the copy.
 

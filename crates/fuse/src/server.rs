@@ -121,6 +121,17 @@ impl Server {
         self.task.wait().await;
     }
 
+    /// Makes the service that `mounts` reaches now hold the file.
+    pub async fn renew_lease(&self, mounts: &MountClient) -> anyhow::Result<()> {
+        let Some(session) = self.session.lock().clone() else { return Ok(()) };
+        if let Some(renewed_session) = mounts.hold_session(&session).await?
+            && let Some(session) = &mut *self.session.lock()
+        {
+            *session = renewed_session;
+        }
+        Ok(())
+    }
+
     /// Makes the kernel use the device's current size.
     pub fn announce_size(&self) {
         let size = self.file.device.size();

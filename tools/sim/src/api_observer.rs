@@ -359,6 +359,7 @@ async fn observe_drain<T: Send + 'static>(
         }
         Some(error) if error.kind == ErrorKind::Timeout => {}
         Some(error) if error.kind == ErrorKind::Conflict && may_be_undone => {}
+        Some(error) if error.kind == ErrorKind::HostUnavailable && host.is_stopping.load(Relaxed) => {}
         Some(error) if error.kind == ErrorKind::UnflushedWrites && may_have_lost_writes(error) => {
             world.recorder.add_count("drain.unflushed_writes", 1);
         }

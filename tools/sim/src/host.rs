@@ -58,7 +58,7 @@ pub struct Host {
     pub finished_undo_count: AtomicU64,
     daemon: OnceLock<Arc<Daemon>>,
     router: OnceLock<Router>,
-    is_stopping: AtomicBool,
+    pub is_stopping: AtomicBool,
     is_handing_over: AtomicBool,
     /// Whether its settings name the log servers, and enable GC.
     pub sweeps_streams: AtomicBool,

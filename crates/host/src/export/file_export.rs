@@ -132,7 +132,8 @@ fn create_files(
     let context = || format!("cannot write {}", path.display());
     let file = File::options().write(true).create(true).truncate(false).open(&path).with_context(context)?;
     // On a full filesystem the marker stays empty, which stands for the configured service.
-    drop(file.write_all_at(mounts.get_socket_path().as_os_str().as_encoded_bytes(), 0));
+    let content = mounts.get_socket_path().as_os_str().as_encoded_bytes();
+    drop(file.write_all_at(content, 0).and_then(|()| file.set_len(content.len() as u64)));
     // The file of a mount service that the daemon has started is below this directory.
     user_id.map_or(Ok(()), |_| allow_search(directory.path()))
 }
@@ -155,7 +156,8 @@ impl GuestSocket for FileExport {
         self.directory.run_job(restore_marker).await?;
         let Err(error) = self.mounts.check_mount(&self.attachment_id.to_string()).await else {
             ensure!(!self.get_server().has_ended(), "the connection of {} was aborted", self.path.display());
-            return Ok(());
+            // The check starts another service if the socket of one of release 0.5.0 was deleted.
+            return self.get_server().renew_lease(&self.mounts).await;
         };
         let server = self.get_server();
         if tokio::time::timeout(CLOSE_TIMEOUT, server.wait_until_ended()).await.is_err() {

@@ -119,12 +119,18 @@ impl MountServices {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {}", marker_path.display()))?,
         };
-        Ok(if has_mount_point(&self.own_file_directory.join(id.to_string())) {
-            self.get_client(&self.own_socket_path)
-        } else if marker.is_empty() {
-            self.get_default_client()
-        } else {
-            self.get_client(OsStr::from_bytes(&marker).as_ref())
+        let recorded_path = Path::new(OsStr::from_bytes(&marker));
+        let is_own_file = || {
+            has_mount_point(&self.own_file_directory.join(id.to_string()))
+                && std::os::unix::net::UnixStream::connect(&self.own_socket_path).is_ok()
+        };
+        // A marker of release 0.5.0 is empty, and a socket that has moved is at the configured path.
+        Ok(match recorded_path == self.own_socket_path || recorded_path.exists() {
+            true => self.get_client(recorded_path),
+            false if self.default_socket_path != self.own_socket_path && is_own_file() => {
+                self.get_client(&self.own_socket_path)
+            }
+            false => self.get_default_client(),
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
-use wakedisk_api::{ErrorKind, IoTotals};
+use wakedisk_api::{ErrorKind, IoTotals, Protocol};
 use wakedisk_engine::{AttachmentId, DiskName, EngineError, TenantName};
 use wakedisk_journal::WriteJournal;
 
@@ -92,8 +92,11 @@ async fn run_attempt(
     }
 }
 
-/// Returns the disk whose guest could continue from the journal of `attachment_id`, if there is one in this store.
-pub async fn find_journal_disk(exports: &Exports, attachment_id: AttachmentId) -> HostResult<Option<DiskName>> {
+/// Returns the disk whose guest could continue from the journal of `attachment_id`, if there is one in this store, and its protocol.
+pub async fn find_journal_disk(
+    exports: &Exports,
+    attachment_id: AttachmentId,
+) -> HostResult<Option<(DiskName, Protocol)>> {
     let journal = open_journal(exports, attachment_id).await?.ok();
     let description = journal.and_then(|journal| serde_json::from_slice::<ExportDescription>(journal.metadata()).ok());
     match description {
@@ -103,7 +106,9 @@ pub async fn find_journal_disk(exports: &Exports, attachment_id: AttachmentId) -
             tracing::warn!(%attachment_id, disk, store, "the write journal belongs to another store");
             Ok(None)
         }
-        description => Ok(description.and_then(|description| description.disk.parse().ok())),
+        description => {
+            Ok(description.and_then(|description| Some((description.disk.parse().ok()?, description.options.protocol))))
+        }
     }
 }
 

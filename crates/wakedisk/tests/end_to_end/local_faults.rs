@@ -260,10 +260,8 @@ async fn start_with_another_store_keeps_the_journals() {
         let (process, _) = start_host(command, &endpoint_fixture.cluster.directory().join("host.log")).await;
         assert!(process.terminate(TIMEOUT).await.unwrap().success());
         let paths = fixture.get_host(0).list_journals();
-        assert!(
-            !paths.is_empty() && paths.iter().all(|path| path.file_stem().unwrap() == &*attachment.id),
-            "{paths:?}"
-        );
+        assert!(paths.contains(&crate::crash::find_journal(&fixture.get_host(0), &attachment)), "{paths:?}");
+        assert!(paths.iter().all(|path| path.file_stem().unwrap() == &*attachment.id), "{paths:?}");
     }
     assert_restart_resumes(&fixture, &attachment).await;
 }

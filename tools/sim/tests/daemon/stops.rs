@@ -101,3 +101,24 @@ async fn stop_expires_a_request_that_waits_for_the_descriptor_of_a_peer() {
         assert_stop_expires_request(&host, operation).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn plain_drain_keeps_a_file_that_a_stop_has_suspended_or_that_waits_for_its_resumption() {
+    for is_stopping in [true, false] {
+        let [host] = Cluster::default().start_hosts().await;
+        let (exports, request) = (&host.daemon.exports, WakeRequest { protocol: Protocol::File, ..Default::default() });
+        host.client.create_disk("disk", DISK_SIZE).await.unwrap();
+        host.client.wake_disk("disk", &request).await.unwrap();
+        let export = exports.list_exports().remove(0);
+        export.suspend().await;
+        host.daemon.engine.suspend_disk(export.disk().name()).await.unwrap();
+        exports.remove_export(&export);
+        match is_stopping {
+            true => exports.begin_shutdown(),
+            false => drop(exports.pending_resumptions.lock().insert(export.disk().attachment_id())),
+        }
+        let expected_kind = if is_stopping { ErrorKind::HostUnavailable } else { ErrorKind::Busy };
+        assert_eq!(host.client.drain_host().await.unwrap_err().kind, expected_kind);
+        assert_eq!(host.client.get_disk_status("disk").await.unwrap().disk.state, DiskState::Suspended);
+    }
+}

@@ -9,7 +9,7 @@ use axum::extract::State;
 use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::sync::watch;
 use utoipa_axum::routes;
-use wakedisk_api::{ApiError, Client, DrainQuery, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE};
+use wakedisk_api::{ApiError, Client, DrainQuery, DrainReport, ErrorKind, Host, HostState, MAX_PAGE_SIZE, Protocol};
 use wakedisk_engine::{AttachmentId, DiskFilter, DiskInfo, DiskName, EngineError, HolderInfo, RequestScope};
 
 use super::Routes;
@@ -135,6 +135,8 @@ struct OwnDisks<'a> {
     other_urls: Vec<String>,
     /// The attachments whose journals wait on this machine. Their heads may have an earlier name of this host.
     pending_ids: BTreeSet<AttachmentId>,
+    /// The disks of those that are files.
+    pending_file_names: BTreeSet<DiskName>,
     disks: Vec<DiskInfo>,
 }
 
@@ -164,6 +166,21 @@ impl OwnDisks<'_> {
         }
     }
 
+    /// Only an export knows whether its file is open, so this fails for any suspended disk that may have one.
+    fn check_no_open_file(&self, info: &DiskInfo, daemon: &Daemon) -> HostResult<()> {
+        let (kind, cause) = if daemon.exports.get_mode().is_shutting_down {
+            (ErrorKind::HostUnavailable, "the host is shutting down")
+        } else if info.suspended_by.is_some() && self.pending_file_names.contains(&info.name) {
+            (ErrorKind::Busy, "its file has yet to be resumed, and may be open")
+        } else {
+            return Ok(());
+        };
+        Err(describe_failure(
+            &info.name,
+            HostError::new(kind, format!("{cause}: repeat the drain, or add --discard-unflushed")),
+        ))
+    }
+
     /// Adds the disks of the journals of `pending_ids`. Fails if a head does not show whether its attachment has ended.
     async fn add_journals(
         &mut self,
@@ -173,15 +190,18 @@ impl OwnDisks<'_> {
     ) -> HostResult<()> {
         let read_disk = async |id: &AttachmentId| {
             let _permit = daemon.exports.open_permits.acquire().await;
-            let Some(name) = find_journal_disk(&daemon.exports, *id).await? else { return Ok(None) };
+            let Some((name, protocol)) = find_journal_disk(&daemon.exports, *id).await? else { return Ok(None) };
             match daemon.engine.get_disk_info(&name).await {
-                Ok(info) => Ok(Some(info)),
+                Ok(info) => Ok(Some((info, protocol))),
                 Err(error) if query.discard_unflushed || matches!(error, EngineError::NotFound(_)) => Ok(None),
                 Err(error) => Err(describe_failure(&name, error.into())),
             }
         };
         self.pending_ids = pending_ids.clone();
-        for info in try_join_all(pending_ids.iter().map(&read_disk)).await?.into_iter().flatten() {
+        for (info, protocol) in try_join_all(pending_ids.iter().map(&read_disk)).await?.into_iter().flatten() {
+            if protocol == Protocol::File && find_guest(&info).is_some_and(|(id, _)| pending_ids.contains(&id)) {
+                self.pending_file_names.insert(info.name.clone());
+            }
             if self.find_attachment(&info).is_some() && self.disks.iter().all(|known| known.name != info.name) {
                 self.disks.push(info);
             }
@@ -191,8 +211,13 @@ impl OwnDisks<'_> {
 }
 
 async fn find_own_disks(daemon: &Daemon) -> HostResult<OwnDisks<'_>> {
-    let mut own =
-        OwnDisks { host_name: &daemon.name, other_urls: Vec::new(), pending_ids: BTreeSet::new(), disks: Vec::new() };
+    let mut own = OwnDisks {
+        host_name: &daemon.name,
+        other_urls: Vec::new(),
+        pending_ids: BTreeSet::new(),
+        pending_file_names: BTreeSet::new(),
+        disks: Vec::new(),
+    };
     let list_disks = async {
         let has_own_name = |info: &DiskInfo| own.find_attachment(info).is_some();
         let filter =
@@ -229,6 +254,7 @@ async fn drain_earlier_processes(
         check_draining(undos)?;
         if !query.discard_unflushed {
             own.check_same_machine(info, &daemon.api_url)?;
+            own.check_no_open_file(info, daemon)?;
         }
         let result = daemon.engine.end_attachment(&info.name, own.find_attachment(info), query.discard_unflushed).await;
         match result.map_err(HostError::from) {

@@ -405,6 +405,31 @@ async fn survivor_of_an_upgrade_resumes_a_file_on_a_drained_host() {
     assert_eq!(host.client().get_host().await.unwrap().state, wakedisk_api::HostState::Draining);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_of_a_service_in_the_socket_directory_continues_also_after_its_socket_has_moved() {
+    let fixture = Fixture::start(StoreKind::DevStore, 1).await;
+    let host = fixture.get_host(0);
+    let paths = ["first-socket", "second"].map(|name| fixture.cluster.directory().join(name));
+    let listener = std::os::unix::net::UnixListener::bind(&paths[0]).unwrap();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["mount-service", "--directory"]).arg(host.get_socket_directory().join("files")).kill_on_drop(true);
+    let _service = command.stdin(OwnedFd::from(listener)).spawn().unwrap();
+    let _client = std::os::unix::net::UnixStream::connect(&paths[0]).unwrap();
+    let restart_host = async |path: &Path| {
+        assert!(host.terminate().await.unwrap().success());
+        fs::rename(paths.iter().find(|path| path.exists()).unwrap(), path).unwrap();
+        host.switch_to(host.spawn_successor(&[&format!("--mount-socket={}", path.display())]).unwrap()).await.unwrap();
+    };
+    restart_host(&paths[0]).await;
+    let file = std::sync::Arc::new(AwakeFile::wake(&fixture, 0, "disk", &build_request(true)).await.write_unflushed());
+    for path in [&paths[0], &paths[1], &paths[1]] {
+        restart_host(path).await;
+        let file = file.clone();
+        let reader = tokio::task::spawn_blocking(move || read_data(&file, 0));
+        assert_eq!(await_with_timeout("the read", reader).await.unwrap(), DATA, "path={path:?}");
+    }
+}
+
 /// Returns the next message to systemd that starts with `prefix`, and its descriptors.
 fn receive_notification(socket: &UnixDatagram, prefix: &str) -> (String, Vec<OwnedFd>) {
     loop {
