@@ -12,4 +12,4 @@ attachment that has another URL and no journal on this machine: it fails with `c
 
 **Cost.** One LIST, and one GET for each host, beside the other checks of such a start. It waits 1.75 s if a crashed host of its name has not been taken over yet. A start with guests pays nothing.
 
-**Tests.** `name_of_a_running_host_is_refused_unless_guests_wait`, and `drain_ends_a_suspension_at_another_url_only_on_request_and_if_no_host_runs_there`, whose earlier form required the old behaviour. The first fails without the fix.
+**Tests.** `name_of_a_running_host_is_refused_unless_guests_wait`, and `drain_ends_a_suspension_at_another_url_only_on_request_and_if_no_host_runs_there`, whose earlier form required the old behaviour. Both fail without the fix.

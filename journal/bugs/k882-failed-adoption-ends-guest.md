@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `guest_whose_adoption_cannot_bind_its_socket_is_resumed`.
+**Test.** `guest_whose_adoption_cannot_bind_its_socket_is_resumed`. It fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `plain_drain_keeps_a_file_that_a_stop_has_suspended_or_that_waits_for_its_resumption`.
+**Test.** `plain_drain_keeps_a_file_that_a_stop_has_suspended_or_that_waits_for_its_resumption`. It fails without the fix.
