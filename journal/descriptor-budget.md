@@ -20,7 +20,8 @@ A wake may raise the reservations to half of the limit, and an existing export t
 a VMM's further queues and memory regions. Each listener keeps the reservation of one connection, so others' connections cannot lock its guest out. A device's
 reservation never shrinks, so a guest can always repeat its setup after a reset.
 
-Resumptions and adoptions are never refused. If the limit has been lowered meanwhile, the connections beyond three quarters wait in their listen backlog.
+Resumptions and adoptions are never refused. They can plan more than half of the limit, after an upgrade from 0.5.0 or with a lower limit. [Only descriptors in use then count](bugs/k941-idle-exports-lock-out-guests.md),
+and the connections beyond three quarters wait in their listen backlog, with a warning.
 
 ## Limits
 

@@ -33,6 +33,7 @@ In the simulation, 85% of the refusals came within a second. Sleeps do not queue
 
 ## Limits
 
+- An operation [does not count](bugs/k942-throttled-prefix-fills-queue.md) while one of its requests has failed eight times in a row.
 - While a request window limits operations, only 16 start without queueing.
 - Operations that arrive before the first 503 all start. If they alone need more than `api-timeout`, they time out, once.
 - An admitted fork or wake of the overloading owner waits for 15 to 45 s.

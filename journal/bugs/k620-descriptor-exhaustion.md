@@ -9,4 +9,4 @@ finder's script, which was changed to accept the refusals.
 
 **Cost.** A host serves one NBD disk or file for each 4 descriptors of its limit, and one vhost-user-blk disk for each 20. The packaged limit is 1,048,576. Each store request makes one `getrlimit` call, which was not timed.
 
-**Tests.** `guests_of_all_admitted_wakes_connect_and_leave_descriptors_to_the_store_and_the_api`, which was seen to fail without the budget, and `concurrency_limit_follows_the_unreserved_descriptors`.
+**Tests.** `guests_of_all_admitted_wakes_connect_and_leave_descriptors_to_the_store_and_the_api`, which was seen to fail without the budget, at its wakes; its outage was added later; and `concurrency_limit_follows_the_unreserved_descriptors`.

@@ -16,7 +16,8 @@ A fixed reserve alone would starve large writes, since over 128 disks at their s
 | The same without a bound on what large writes hold | Rejected on paper. The light disks' checkpoints would feed the bulk writers until the light disks wait |
 | **Half of each fall from the peak of over half a share, while large writes hold under a quarter** | Chosen |
 
-**Cost.** A compare-and-swap replaces an addition. The journal's space is now awaited before the memory, so a write that waits for it holds none.
+**Cost.** A light disk's large write now queues with the bulk writers': on a full host, an independent test measured 0.4, 1 and 8 s for 1, 4 and 32 MiB, against at most 0.6 s with 0.5.0, which exceeded the limit instead.
+A compare-and-swap replaces an addition. The journal's space is now awaited before the memory, so a write that waits for it holds none.
 
 **Tests.** `large_writes_stay_within_the_limit_and_leave_a_share_to_light_disks`, which was seen to fail without the fix, `large_write_is_not_starved_by_many_disks_at_their_share` and
 `cancelled_large_write_returns_its_bytes_and_its_turn`.

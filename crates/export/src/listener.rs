@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixListener;
 use tokio::sync::{Semaphore, mpsc};
@@ -89,27 +90,30 @@ impl Shutdown {
 /// Reserves the descriptors of a listener's connections.
 struct ConnectionDescriptors {
     count_per_connection: usize,
-    /// For one connection at a time, so that the guest of an admitted wake can always connect.
-    guaranteed: Option<Arc<DescriptorReservation>>,
-    _listener: DescriptorReservation,
+    /// Includes one connection, which holds a clone. So the guest of an admitted wake can always connect.
+    planned: Arc<DescriptorReservation>,
 }
+
+/// The second part is `ConnectionDescriptors::planned`, for the connection that uses that.
+type ConnectionReservation = (DescriptorReservation, Option<Arc<DescriptorReservation>>);
 
 impl ConnectionDescriptors {
     fn new(count_per_connection: usize) -> Self {
-        let guaranteed = DescriptorReservation::reserve_for_guest(count_per_connection).ok().map(Arc::new);
-        Self { count_per_connection, guaranteed, _listener: DescriptorReservation::reserve_unconditionally(1) }
+        let planned = DescriptorReservation::reserve_for_export(1 + count_per_connection, 1).into();
+        Self { count_per_connection, planned }
     }
 
-    fn reserve_connection(&self) -> io::Result<Arc<DescriptorReservation>> {
-        match &self.guaranteed {
-            Some(reservation) if Arc::strong_count(reservation) == 1 => Ok(reservation.clone()),
-            _ => DescriptorReservation::reserve_for_guest(self.count_per_connection).map(Arc::new),
-        }
+    fn reserve_connection(&self) -> io::Result<ConnectionReservation> {
+        let count = self.count_per_connection;
+        Ok(match Arc::strong_count(&self.planned) {
+            1 => (DescriptorReservation::reserve_planned_connection(count)?, Some(self.planned.clone())),
+            _ => (DescriptorReservation::reserve_for_guest(count)?, None),
+        })
     }
 
-    fn reserve_open_connection(&self) -> Arc<DescriptorReservation> {
+    fn reserve_open_connection(&self) -> ConnectionReservation {
         self.reserve_connection()
-            .unwrap_or_else(|_| DescriptorReservation::reserve_unconditionally(self.count_per_connection).into())
+            .unwrap_or_else(|_| (DescriptorReservation::reserve_unconditionally(self.count_per_connection), None))
     }
 }
 
@@ -210,7 +214,7 @@ impl<S: SessionState> Connections<S> {
     fn spawn_connection(
         &self,
         path: &Path,
-        reservation: Arc<DescriptorReservation>,
+        reservation: ConnectionReservation,
         connection: impl Future<Output = io::Result<Option<S>>> + Send + 'static,
     ) {
         let (path, detached) = (path.to_owned(), self.detached.clone());
@@ -267,24 +271,28 @@ fn bind_socket(path: &Path) -> io::Result<(SocketFile, UnixListener)> {
     Ok((socket_file, UnixListener::from_std(listener)?))
 }
 
+fn has_waiting_client(listener: &UnixListener) -> bool {
+    poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())).is_ok_and(|count| count > 0)
+}
+
 /// A connection waits in the listen backlog while its descriptors cannot be reserved.
 async fn accept_stream(
     listener: &UnixListener,
     descriptors: &ConnectionDescriptors,
-) -> (UnixStream, Arc<DescriptorReservation>) {
+) -> (UnixStream, ConnectionReservation) {
     let mut is_failure_logged = false;
     loop {
         let accept_with_reservation = poll_fn(|context| {
-            // Without a reservation, it is unknown whether any client waits.
-            let Ok(reservation) = descriptors.reserve_connection() else { return Poll::Ready(None) };
-            listener.poll_accept(context).map(|result| Some((result, reservation)))
+            let reservation = descriptors.reserve_connection()?;
+            listener.poll_accept(context).map(|result| io::Result::Ok((result?.0.into_std()?, reservation)))
         });
-        if let Some((result, reservation)) = accept_with_reservation.await {
-            match result.and_then(|(stream, _)| stream.into_std()) {
-                Ok(stream) => return (stream, reservation),
-                Err(_) if std::mem::replace(&mut is_failure_logged, true) => {}
-                Err(error) => tracing::warn!(socket = ?listener.local_addr(), %error, "cannot accept a connection"),
+        match accept_with_reservation.await {
+            Ok(accepted) => return accepted,
+            Err(error) if !is_failure_logged && has_waiting_client(listener) => {
+                tracing::warn!(socket = ?listener.local_addr(), %error, "cannot accept a connection");
+                is_failure_logged = true;
             }
+            Err(_) => {}
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }

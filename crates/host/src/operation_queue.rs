@@ -119,13 +119,14 @@ impl OperationQueue {
         timeout(max_wait_time, receiver).await.ok().and_then(Result::ok).ok_or(max_wait_time)
     }
 
+    /// Omits those whose keys the store keeps refusing. They end only at their timeout, whatever the load.
     fn count_running_operations(&self) -> usize {
-        Arc::strong_count(&self.running) - 1
+        (Arc::strong_count(&self.running) - 1).saturating_sub((self.get_backlog)().failing_count)
     }
 
     fn is_store_behind(&self) -> bool {
-        let Backlog { running_count, waiting_count, .. } = (self.get_backlog)();
-        waiting_count > MIN_CONCURRENCY + running_count / WAITING_REQUEST_DIVISOR
+        let Backlog { running_count, waiting_count, failing_count, .. } = (self.get_backlog)();
+        waiting_count.saturating_sub(failing_count) > MIN_CONCURRENCY + running_count / WAITING_REQUEST_DIVISOR
     }
 
     /// Runs while operations wait. One that hangs takes no store requests, so the limit grows past it.

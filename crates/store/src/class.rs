@@ -105,6 +105,9 @@ impl Requester {
     /// needs. They do not queue behind a burst while the store throttles.
     pub const LOG_METADATA: Self = Self { class: Class::Control, owner: u128::MAX };
 
+    /// The requests of operations that keep failing share one turn, so that those for other keys do not queue behind all.
+    pub(crate) const FAILING_OPERATIONS: Self = Self { class: Class::Control, owner: u128::MAX - 1 };
+
     pub(crate) fn has_window(self) -> bool {
         self != Self::LOG_METADATA && self.class.get_rank().is_some()
     }

@@ -75,6 +75,8 @@ async fn enter_queue(shared_queue: &SharedQueue, owner: u128, concurrency_limit:
 pub struct Backlog {
     pub running_count: usize,
     pub waiting_count: usize,
+    /// Those that have failed many times in a row, and now run, wait or back off.
+    pub failing_count: usize,
     /// Whether a request window limits those for ordinary directories.
     pub is_limited: bool,
 }
@@ -91,6 +93,8 @@ pub(crate) struct Scheduler {
     queues: [SharedQueue; Class::ALL.len()],
     /// The host's own heartbeats do not queue behind the reads of other hosts' descriptors.
     heartbeat_writes: SharedQueue,
+    /// By class. Each failing request has a clone.
+    failing_requests: [Arc<()>; Class::ALL.len()],
     /// By direction.
     admissions: [Arc<Admission>; 2],
     throttles: [Mutex<Throttle>; 2],
@@ -102,6 +106,7 @@ impl Scheduler {
             get_descriptor_limit: Box::new(get_descriptor_limit),
             queues: Default::default(),
             heartbeat_writes: Arc::default(),
+            failing_requests: Default::default(),
             admissions: Default::default(),
             throttles: std::array::from_fn(|_| Mutex::new(Throttle::new())),
         }
@@ -132,7 +137,14 @@ impl Scheduler {
         let window_count: usize = self.admissions.iter().map(|admission| admission.count_waiting_requests(class)).sum();
         let is_limited = self.admissions.iter().any(|admission| admission.is_class_limited(class));
         let queue = self.queues[class as usize].lock();
-        Backlog { running_count: queue.running_count, waiting_count: window_count + queue.waiters.len(), is_limited }
+        let (waiting_count, failing_count) =
+            (window_count + queue.waiters.len(), Arc::strong_count(&self.failing_requests[class as usize]) - 1);
+        Backlog { running_count: queue.running_count, waiting_count, failing_count, is_limited }
+    }
+
+    /// Counts a request as failing until the result is dropped.
+    pub fn count_failing_request(&self, class: Class) -> Arc<()> {
+        self.failing_requests[class as usize].clone()
     }
 
     pub fn is_recovery_waiting(&self) -> bool {

@@ -113,7 +113,7 @@ impl FileExport {
             path,
             server: server.into(),
             is_mount_released,
-            _descriptors: DescriptorReservation::reserve_unconditionally(Self::DESCRIPTOR_COUNT),
+            _descriptors: DescriptorReservation::reserve_for_export(Self::DESCRIPTOR_COUNT, Self::DESCRIPTOR_COUNT),
         })
     }
 

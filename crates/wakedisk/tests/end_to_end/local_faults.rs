@@ -152,11 +152,19 @@ async fn guests_of_all_admitted_wakes_connect_and_leave_descriptors_to_the_store
     let (early, late) = attachments.split_at(attachments.len() / 2);
     let paths = early.iter().flat_map(|attachment| [&attachment.socket_path; 10]);
     let _idle_streams = Vec::from_iter(paths.map(|path| std::os::unix::net::UnixStream::connect(path).unwrap()));
-    for attachment in late {
-        let guest = connect_client(attachment).await;
+    let guests = futures::future::join_all(late.iter().map(connect_client)).await;
+    // An outage closes the store's connections, while those of guests wait for a descriptor.
+    let control = fixture.get_store_control();
+    control.add_fault(&Fault::new(FaultKind::Disconnect)).await.unwrap();
+    let end_outage = async {
+        wait_until("the stall", async || client.get_host().await.unwrap().state == HostState::Stalled).await;
+        control.clear_faults().await.unwrap();
+    };
+    let flushes = futures::future::join_all(guests.iter().map(async |guest| {
         guest.write(0, DATA).await.unwrap();
         await_with_timeout("the flush", guest.flush()).await.unwrap();
-    }
+    }));
+    tokio::join!(flushes, end_outage);
     let new_client = Client::new(client.api_url(), fixture.cluster.token()).unwrap();
     new_client.sleep_disk(&early[0].disk).await.unwrap();
     let count_descriptors = || fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;

@@ -90,6 +90,11 @@ async fn resumes_disks_that_need_most_of_the_descriptor_limit() {
     for attachment in &attachments {
         wait_until_resumed(&fixture, attachment).await;
     }
+    // The exports without a guest keep no descriptor from those that have one.
+    let mut clients = Vec::new();
+    for attachment in attachments.iter().step_by(10) {
+        clients.push(await_with_timeout("the handshake", connect_client(attachment)).await);
+    }
 }
 
 #[tokio::test]

@@ -112,3 +112,25 @@ async fn burst_of_snapshots_on_a_throttling_store_occupies_few_disks_at_a_time()
     }
     assert!(max_waiting_count < 50, "max_waiting_count={max_waiting_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn operations_on_a_throttled_prefix_leave_the_queue_to_others() {
+    let [host] = Cluster::default().start_hosts().await;
+    let names =
+        Vec::from_iter((0..375).map(|index| format!("{}-{index}", if index % 5 == 4 { "cold" } else { "hot" })));
+    for name in &names {
+        host.client.create_disk(name, DISK_SIZE).await.unwrap();
+    }
+    host.connection.set_latency(20..100);
+    host.connection
+        .set_interceptor(|request| request.key.contains("heads/hot-").then_some(Fault::Refuse(StoreError::Throttled)));
+    let create_snapshot = async |(index, name): (u32, &String)| {
+        sleep(Duration::from_millis(150) * index).await;
+        let start = Instant::now();
+        let result = host.client.create_snapshot(name, "point").await.map(drop);
+        name.starts_with("cold").then(|| (result, start.elapsed()))
+    };
+    for (result, duration) in join_all((0..).zip(&names).map(create_snapshot)).await.into_iter().flatten() {
+        assert!(result.is_ok() && duration < Duration::from_secs(15), "duration={duration:?} result={result:?}");
+    }
+}
