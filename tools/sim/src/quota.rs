@@ -1,6 +1,6 @@
 //! The quota of a seed. No change of a head exceeds it, and all that is free can be used once the faults have stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use wakedisk_api::Quota;
 use wakedisk_engine::{Engine, EngineError};
+use wakedisk_format::keys::{IndexKind, TenantIndex, parse_head_key};
 use wakedisk_format::{Account, DiskKey, DiskState, Head, QuotaAmount, Reservation};
 
 use crate::Random;
@@ -28,6 +29,8 @@ pub struct AccountQuota {
     limit: QuotaAmount,
     iops: Option<NonZeroU64>,
     heads: Mutex<BTreeMap<DiskKey, Head>>,
+    /// The heads that the account's index has had.
+    indexed_keys: Mutex<BTreeSet<DiskKey>>,
 }
 
 impl AccountQuota {
@@ -45,7 +48,7 @@ impl AccountQuota {
             + random.choose(&[layout.get_initial_size(), layout.get_grown_size(), 1 << 40]);
         let (limit, iops) = (QuotaAmount { disk_count, size }, NonZeroU64::new(random.choose(&[0, 0, 400])));
         tracing::info!(%account, ?limit, iops, "the seed has a quota");
-        Some(Self { account, limit, iops, heads: Mutex::default() })
+        Some(Self { account, limit, iops, heads: Mutex::default(), indexed_keys: Mutex::default() })
     }
 
     pub fn get_limits(&self) -> BTreeMap<Account, Quota> {
@@ -61,6 +64,8 @@ impl AccountQuota {
             let is_linked = |source| heads.get(source).is_some_and(|source| source.destination.as_ref() == Some(key));
             match (head.state, &head.reservation) {
                 (DiskState::Creating, Some(Reservation::Fork)) => {}
+                // An import takes no data before it has its entry, and only the request with its permit writes that.
+                (DiskState::Creating, None) if !self.indexed_keys.lock().contains(key) => {}
                 (DiskState::Creating, Some(Reservation::Undelete { source })) if !is_linked(source) => {}
                 (DiskState::Creating | DiskState::Live, _) => usage += QuotaAmount::from_disk(head.size),
                 _ => {}
@@ -69,9 +74,17 @@ impl AccountQuota {
         usage
     }
 
-    /// Checks the usage after `head` was stored at `key`.
-    pub fn check_head(&self, key: DiskKey, head: Head) -> anyhow::Result<()> {
-        self.heads.lock().insert(key, head);
+    /// Checks the usage after `bytes` were stored at `key`.
+    pub fn check_object(&self, key: &str, bytes: &bytes::Bytes) -> anyhow::Result<()> {
+        let indexed_key = match &self.account {
+            Account::Prefix(_) => IndexKind::Live.parse_entry_key(key),
+            Account::Tenant(name) => TenantIndex(name).parse_entry_key(key),
+        };
+        match (indexed_key, parse_head_key(key)) {
+            (Some(disk_key), _) => _ = self.indexed_keys.lock().insert(disk_key),
+            (_, Some(disk_key)) => _ = self.heads.lock().insert(disk_key, Head::decode(key, bytes)?),
+            (None, None) => return Ok(()),
+        }
         let usage = self.count_usage();
         ensure!(usage.is_within(self.limit), "the usage {usage:?} of {} exceeds {:?}", self.account, self.limit);
         Ok(())

@@ -73,8 +73,8 @@ fn check_change(world: &World, key: &str, old: Option<&Bytes>, new: Option<&Byte
     if let (Some(tenants), Some(disk_key), Some(new)) = (&world.tenants, keys::parse_head_key(key), new) {
         tenants.record_head(&disk_key.name, &Head::decode(key, new)?);
     }
-    if let (Some(quota), Some(disk_key), Some(new)) = (&world.quota, keys::parse_head_key(key), new) {
-        quota.check_head(disk_key, Head::decode(key, new)?)?;
+    if let (Some(quota), Some(new)) = (&world.quota, new) {
+        quota.check_object(key, new)?;
     }
     match (KeyKind::from_key(key), old, new) {
         (_, None, None) => {}
