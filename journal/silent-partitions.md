@@ -53,8 +53,8 @@ On a store that throttles, six variations of the test `retries_drain_after_the_w
 ## Cost
 
 - The takeover of a degraded log takes eight more round trips, a PUT for each gap and eight more for each lane, and then waits 2.75 s. A heartbeat ends the mode within a second of the trouble.
-- An abandonment always pays that, for 256 lanes if the descriptor is lost.
-- An idle host with awake disks sends an empty commit every 50 ms from 200 ms into a heartbeat until one is answered.
+- An abandonment always pays that, for 256 lanes if the descriptor is lost, and [lists them again](bugs/k950-abandonment-misses-truncated-lanes.md).
+- An idle host sends an empty commit every 50 ms from 200 ms into a heartbeat until one is answered.
 
 ## What remains
 

@@ -14,6 +14,8 @@ capacity by the number of hosts was rejected, since a hundred idle hosts would l
 | 0.5.0, as reported | 22,615 | repeated | 60 |
 | Now, at a load average of 90 | 33,414 | 0 | 4 |
 
+Four hosts on servers of 1 GiB carried 8,000 flushes a second with a p50 of 38 ms and a p99 of 157. The build before, on 256 MiB, completed 6,957 with 77 and 5,100 ms. That is one run each at a load average of 120, which dominates the latencies.
+
 **Cost.** More checkpoints on servers that are short of space: 11 in that run. `wakedisk dev --log-servers 3` writes 3 GiB when it starts.
 
 **Tests.** `padding_of_small_flushes_stays_within_the_limit_of_the_servers`, `four_busy_hosts_share_the_capacity_of_their_servers` and `reports_servers_that_are_too_small_for_the_load`. All failed with only the records' bytes counted, and the second also without the limit from the capacity.

@@ -68,7 +68,7 @@ impl Log {
 
     /// Runs beside a heartbeat. A lease that has ended needs the descriptor, so empty commits keep that of a host without
     /// flushes valid. They also confirm empty flushes.
-    pub(super) async fn substitute_late_heartbeat(&self, has_awake_disks: impl Fn() -> bool) -> ! {
+    pub(super) async fn substitute_late_heartbeat(&self) -> ! {
         sleep(LATE_HEARTBEAT_DELAY).await;
         loop {
             let (remaining_time, needs_extension) = (self.get_remaining_lease_time(), self.needs_lease_extension());
@@ -82,7 +82,6 @@ impl Log {
             if is_due
                 && self.main.lanes.lock().skipping != Skipping::Unsupported
                 && self.slots.get_store().get_idle_latency() < RENEWAL_TIME.as_secs_f64()
-                && has_awake_disks()
             {
                 self.main.request_commit();
             }

@@ -35,7 +35,7 @@ async fn send_heartbeats(writer: &LogWriter, log: &Log, mut stored: StoredDescri
         let result = tokio::select! {
             biased;
             result = writer.descriptors.swap_descriptor(Class::Heartbeat, &stored, descriptor) => result,
-            never = log.substitute_late_heartbeat(|| (writer.count_awake_disks)() > 0) => never,
+            never = log.substitute_late_heartbeat() => never,
         };
         match result {
             Ok(DescriptorWrite::Written(written)) => stored = written,

@@ -52,10 +52,11 @@ pub(super) async fn abandon_disks(
             break seals;
         }
         wait_for_boot_time(recoverer, extension_end).await;
-        if recoverer.has_seals(log_id, &list_seal_slots(seals.iter().map(|slot| *slot..slot + seal_count))).await {
+        if recoverer.is_log_unchanged(log_id, &seals).await {
             break seals;
         }
     };
+    let seals = seals.into_iter().map(|slots| slots.start).collect();
     takeover.set_phase(Phase::ListingDisks);
     let damaged_disks = recoverer.find_held_disks(log_id, descriptor).await?;
     Ok(RecoveryOutcome { seals, damaged_disks, ..RecoveryOutcome::default() })
@@ -186,8 +187,8 @@ impl Recoverer {
         keys.into_iter().map(|key| key.name).collect()
     }
 
-    /// Makes the lane end in at least `seal_count` seals, and returns the slot of the first. Reads no commit header.
-    async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64, seal_count: u64) -> u64 {
+    /// Makes the lane end in at least `seal_count` seals, and returns their slots. Reads no commit header.
+    async fn seal_unreadable_lane(&self, log_id: LogId, lane: usize, floor: u64, seal_count: u64) -> Range<u64> {
         let last_slot = self.slots.list_lane_for_seal(Class::Recovery, log_id, lane, floor).await.pop();
         let mut slot = last_slot.map_or(floor, |(slot, _)| slot);
         let mut seal_end = slot;
@@ -203,7 +204,16 @@ impl Recoverer {
         {
             slot -= 1;
         }
-        slot
+        slot..seal_end
+    }
+
+    /// Returns whether each lane still ends in its `seals`, so that no commit has extended the lease since they were put.
+    /// Without its descriptor, a truncated lane looks like an unused one, and its host may be far beyond the seals.
+    async fn is_log_unchanged(&self, log_id: LogId, seals: &[Range<u64>]) -> bool {
+        let list_later_slots =
+            |(lane, slots): (_, &Range<u64>)| self.slots.list_lane_for_seal(Class::Recovery, log_id, lane, slots.end);
+        self.has_seals(log_id, &list_seal_slots(seals.iter().cloned())).await
+            && join_all(seals.iter().enumerate().map(list_later_slots)).await.iter().all(Vec::is_empty)
     }
 
     /// Returns the heads that name `log_id`, or may and are unreadable. The log is sealed, so a head that names it only

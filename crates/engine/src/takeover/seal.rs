@@ -254,16 +254,20 @@ impl LaneSealer<'_> {
     /// Rules `FillSkippedSlots` and `FillOnlySkippedSlots`. A slot that no commit has skipped must exist, and may be the
     /// commit that has skipped earlier ones.
     async fn resolve_unlisted_slots(&self) -> Result<()> {
-        let mut skipped_slots = Vec::new();
+        let mut unresolved_slots = Vec::new();
         for slot in (self.listing.floor..self.get_listed_end()).rev().filter(|slot| !self.is_listed(*slot)) {
-            if self.content.lock().skipped_slots.contains(&slot) {
-                skipped_slots.push(slot);
+            let is_skipped = self.content.lock().skipped_slots.contains(&slot);
+            // A salvage continues without a missing slot, and a lane without its descriptor can lack thousands.
+            if is_skipped || self.takeover.salvaged_disk.is_some() {
+                unresolved_slots.push((slot, is_skipped));
             } else {
                 self.read_slot(slot).await?;
             }
         }
-        let fills = stream::iter(skipped_slots).map(|slot| self.seal_or_read_slot(slot));
-        fills.buffer_unordered(HEADER_READS_PER_LANE).try_collect().await
+        let resolve_slot = |(slot, is_skipped)| async move {
+            if is_skipped { self.seal_or_read_slot(slot).await } else { self.read_slot(slot).await.map(drop) }
+        };
+        stream::iter(unresolved_slots).map(resolve_slot).buffer_unordered(HEADER_READS_PER_LANE).try_collect().await
     }
 
     /// Rule `SealSkippableSlots`. One at a time, since another recoverer would take a gap between them for a lost commit.

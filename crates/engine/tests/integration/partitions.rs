@@ -86,6 +86,19 @@ async fn idle_host_keeps_its_lease_while_the_descriptor_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn host_without_disks_keeps_its_lease_while_the_descriptor_is_silent() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    host.create_filled_disk("disk", 1).await;
+    sleep_seconds(2).await;
+    host.connection.set_interceptor(|request| request.key.ends_with("descriptor").then_some(Fault::LoseRequest));
+    sleep_seconds(20).await;
+    let disk = host.wake_disk("disk").await;
+    Image::default().write_blocks(&disk, [0]).await;
+    assert!(try_flush(&disk).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_record_in_a_silent_partition_is_sent_again() {
     let configure = |config: &mut EngineConfig| {
         (config.flush_hedge_count, config.max_record_copies) = (1, 1);

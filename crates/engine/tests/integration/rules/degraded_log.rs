@@ -126,6 +126,25 @@ async fn holder_of_an_abandoned_log_cannot_skip_the_seals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn abandonment_without_a_descriptor_outlasts_the_commits_in_truncated_lanes() {
+    let mut scenario = Scenario::start_configured(|config| config.lane_count = 64).await;
+    for _ in 0..64 * 2 * MAX_SKIPPED_SLOT_COUNT {
+        scenario.write_and_flush([0]).await;
+    }
+    assert!(scenario.start_checkpoint().await);
+    sleep_seconds(60).await;
+    assert!(scenario.get_descriptor().floors.iter().all(|floor| *floor > MAX_SKIPPED_SLOT_COUNT + 1));
+    set_script(&scenario.holder, [lose_requests(DESCRIPTOR_REQUEST)]);
+    sleep_seconds(5).await;
+    assert!(try_read(&scenario.disk).await);
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    scenario.peer.discard_flushes("disk").await;
+    scenario.peer.wake_disk("disk").await;
+    scenario.write_blocks([1]).await;
+    assert_no_answer(&scenario.disk).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn recovers_a_flush_that_replaced_a_deleted_later_seal() {
     let mut scenario = enter_degraded_mode(Cluster::default()).await;
     let wake = start_forced_wake(&scenario.peer, "disk");

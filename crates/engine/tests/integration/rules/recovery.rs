@@ -92,6 +92,9 @@ async fn slow_recoverer_does_not_release_the_disk_of_a_new_holder() {
 async fn slow_recoverer_ignores_the_records_of_an_earlier_epoch() {
     let head_swap = Gate::default();
     let (mut scenario, first_image) = create_broken_chain(&head_swap).await;
+    // Neither an empty commit nor a read of the descriptor shows the holder the takeover.
+    let is_log_request: Matcher = |request| request.key.starts_with("logs/");
+    set_script(&scenario.holder, [lose_requests(is_log_request), hold_after(HEAD_PUT, 0, &head_swap)]);
     let (_recoverer, head_read) = start_stalled_recovery(&scenario, DISK_HEAD_GET).await;
     // The peer writes another generation 2, which the discarded generation 3 does not follow.
     set_script(&scenario.peer, [lose_requests(DELETE)]);
