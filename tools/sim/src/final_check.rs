@@ -59,6 +59,11 @@ async fn check_collection(world: &World, engine: &Engine, store: &MemoryStore) -
         }
     }
     collect_to_fixed_point(engine, store).await?;
+    check_no_garbage(store)
+}
+
+/// Checks that nothing remains but heads and markers, once every disk is purged.
+pub fn check_no_garbage(store: &MemoryStore) -> anyhow::Result<()> {
     let mut leftovers = ["deleted/", "live/", "packs/", "pins/", "references/", "snapshots/"]
         .map(|prefix| store.list_keys(prefix))
         .concat();

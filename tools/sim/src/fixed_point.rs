@@ -33,7 +33,7 @@ pub async fn collect_to_fixed_point(engine: &Engine, store: &MemoryStore) -> any
 }
 
 /// Checks that a purged disk has packs only if it has several forks, or its only fork uses every byte of them.
-fn check_purged_disks(store: &MemoryStore) -> anyhow::Result<()> {
+pub fn check_purged_disks(store: &MemoryStore) -> anyhow::Result<()> {
     let mut heads = BTreeMap::<DiskId, Head>::new();
     for key in store.list_keys(keys::HEADS_PREFIX).iter().filter(|key| keys::parse_head_key(key).is_some()) {
         let head = Head::decode(key, &store.get_object(key).context("a head was deleted")?)?;

@@ -12,7 +12,7 @@ use rand::RngCore;
 use tokio_util::sync::CancellationToken;
 use wakedisk_block::{BLOCK_SIZE, BlockDevice};
 use wakedisk_cache::{Cache, MemoryStorage};
-use wakedisk_engine::{Dependencies, DiskName, Engine, EngineConfig, GcConfig, WakeMode};
+use wakedisk_engine::{Dependencies, Disk, DiskName, Engine, EngineConfig, GcConfig, WakeMode};
 use wakedisk_format::{Head, keys};
 
 use crate::audit::UnreachablePeers;
@@ -24,7 +24,7 @@ use crate::{Connection, Fault, MemoryStore, Process, Random};
 /// One seed in this many has this phase.
 const SEED_INTERVAL: u64 = 10;
 const BLOCK_COUNT: usize = 128;
-const DISK_SIZE: usize = BLOCK_COUNT * BLOCK_SIZE;
+pub const DISK_SIZE: usize = BLOCK_COUNT * BLOCK_SIZE;
 const OPERATION_COUNT: usize = 30;
 
 #[derive(Debug, Clone, Copy, Hash)]
@@ -86,15 +86,20 @@ fn create_config() -> EngineConfig {
     EngineConfig { pack_size: 64 << 10, inline_limit: 32 << 10, gc, ..EngineConfig::default() }
 }
 
-/// Compares the disk with `expected`, and then overwrites a random range in both.
 async fn verify_and_write(
     engine: &Engine,
     name: &DiskName,
     expected: &mut [u8],
     random: &Random,
 ) -> anyhow::Result<()> {
-    let disk = engine.wake_disk(name, WakeMode::Normal).await?;
-    ensure!(disk.read(0, DISK_SIZE).await? == *expected, "disk {name} differs from its writes");
+    verify_and_overwrite(&*engine.wake_disk(name, WakeMode::Normal).await?, expected, random).await?;
+    engine.sleep_disk(name).await?;
+    Ok(())
+}
+
+/// Compares `disk` with `expected`, and then overwrites a random range in both.
+pub async fn verify_and_overwrite(disk: &Disk, expected: &mut [u8], random: &Random) -> anyhow::Result<()> {
+    ensure!(disk.read(0, DISK_SIZE).await? == *expected, "disk {} differs from its writes", disk.name());
     // With few distinct ranges, a fork often overwrites all that an ancestor has written.
     let blocks = match expected.iter().all(|byte| *byte == 0) {
         true => 0..BLOCK_COUNT,
@@ -103,7 +108,6 @@ async fn verify_and_write(
     let data = &mut expected[blocks.start * BLOCK_SIZE..blocks.end * BLOCK_SIZE];
     random.draw_with(|generator| generator.fill_bytes(data));
     disk.write((blocks.start * BLOCK_SIZE).strict_as(), data.to_vec().into()).await?;
-    engine.sleep_disk(name).await?;
     Ok(())
 }
 

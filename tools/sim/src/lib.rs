@@ -5,6 +5,7 @@
 
 mod api_observer;
 mod audit;
+mod background_collection;
 mod faults;
 mod final_check;
 mod fixed_point;

@@ -12,7 +12,8 @@ use crate::host::Host;
 use crate::operations::{send_wake, sleep_disk};
 use crate::world::{DiskRecord, World};
 use crate::{
-    FaultRates, Outcome, faults, final_check, fork_chain, lifecycle, object_faults, operations, quota, restore, tenants,
+    FaultRates, Outcome, background_collection, faults, final_check, fork_chain, lifecycle, object_faults, operations,
+    quota, restore, tenants,
 };
 
 /// How long each step may take once faults have stopped.
@@ -36,6 +37,7 @@ pub async fn run_simulation(seed: u64) -> Outcome {
     }
     restore::run_restores(seed, &world.recorder).await;
     object_faults::run_object_faults(seed, &world.recorder).await;
+    background_collection::run_background_collection(seed, &world.recorder).await;
     world.recorder.get_outcome()
 }
 

@@ -8,7 +8,7 @@ use wakedisk_store::MAX_KEYS_PER_REQUEST;
 
 use super::references::collect_snapshot_ids;
 use super::{GcContext, Scope};
-use crate::bucket::{PinCursor, PinStore, Precondition, StoredHead};
+use crate::bucket::{PinCursor, PinStore, Precondition, ResolvedDisk, StoredHead};
 use crate::error::{EngineError, Result};
 use crate::protocol::head::Release;
 
@@ -113,7 +113,7 @@ impl<'a> GcContext<'a> {
     pub(super) async fn collect_pin(self, pin: PinId) -> bool {
         let error = match self.check_pin(pin).await {
             Ok(PinState::Needed(NeededPin { successor })) => {
-                OptionFuture::from(successor.map(|_| self.ensure_pin_copy(pin))).await;
+                OptionFuture::from(successor.map(|_| self.repair_pin(pin))).await;
                 return true;
             }
             Ok(PinState::Absent) => return false,
@@ -160,9 +160,29 @@ impl<'a> GcContext<'a> {
 
     /// Copies the pin of a committed fork, in scans and requested passes. An earlier release or a crash has left it without one.
     pub(super) async fn ensure_pin_copy(self, pin: PinId) {
-        if self.scope != Scope::Entry && !self.is_dry_run {
-            self.charge_operations(1).await;
-            self.get_pin_store().ensure_pin_copy(pin).await;
+        if self.scope != Scope::Entry {
+            self.repair_pin(pin).await;
+        }
+    }
+
+    /// `pin` belongs to a committed fork. If it has no copy, a late PUT may have created it again on a final tombstone.
+    async fn repair_pin(self, pin: PinId) {
+        if self.is_dry_run {
+            return;
+        }
+        self.charge_operations(1).await;
+        if self.get_pin_store().has_pin_copy(pin).await {
+            return;
+        }
+        let Ok(Some(fork)) = self.read_committed_fork(pin).await else { return };
+        let Some(link) = fork.head.parent.filter(|link| link.disk_id == pin.disk_id) else { return };
+        self.charge_operations(1).await;
+        let parent = self.collector.heads.resolve_disk(self.get_requester(), &link.key, link.disk_id).await;
+        match parent.ok().and_then(ResolvedDisk::into_head).filter(|parent| parent.head.is_final_tombstone()) {
+            // The audit repeats a deletion that fails.
+            Some(parent) => _ = self.delete_pins(&[pin], &[parent.to_precondition()]).await,
+            None if self.scope != Scope::Entry => self.get_pin_store().ensure_pin_copy(pin).await,
+            None => {}
         }
     }
 

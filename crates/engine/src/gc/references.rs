@@ -149,7 +149,7 @@ impl GcContext<'_> {
     }
 
     /// Returns the owner of `pin` if it has been committed, and still needs its ancestors.
-    async fn read_committed_fork(self, pin: PinId) -> Result<Option<StoredHead>> {
+    pub(super) async fn read_committed_fork(self, pin: PinId) -> Result<Option<StoredHead>> {
         self.charge_operations(2).await;
         let Some(((body, _), _)) = self.get_pin_store().read_pin_or_copy(pin).await? else { return Ok(None) };
         let Some(key) = body.get_fork_key() else { return Ok(None) };

@@ -165,3 +165,24 @@ async fn keeps_a_chain_whose_last_successor_is_purged_but_has_forks() {
     host.collect_garbage().await;
     cluster.assert_content("left", &image).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletes_the_pin_of_a_live_fork_that_a_late_put_creates_on_a_final_tombstone() {
+    let cluster = Cluster::default();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("parent", 4).await;
+    host.create_snapshot("parent", "base").await;
+    host.create_fork("fork", "parent", "base").await;
+    let image = host.update_disk("fork", &image, 0..4).await;
+    let pin_key = cluster.store.list_keys("pins/").remove(0);
+    let pin = cluster.store.get_object(&pin_key);
+    host.delete_disk("parent").await;
+    for _ in 0..2 {
+        host.collect_garbage().await;
+    }
+    assert!(read_head(&cluster, "parent").is_final_tombstone());
+    cluster.store.set_object(&pin_key, pin);
+    host.collect_garbage().await;
+    assert_eq!(["pins/", "references/"].map(|prefix| cluster.count_objects(prefix)), [0, 0]);
+    cluster.assert_content("fork", &image).await;
+}
