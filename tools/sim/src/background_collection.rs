@@ -91,7 +91,10 @@ impl Phase<'_> {
             disk.host_index = self.random.draw(0..self.hosts.len());
         }
         let device = self.hosts[disk.host_index].engine.wake_disk(&disk.name, WakeMode::Normal).await?;
-        verify_and_overwrite(&device, &mut disk.content, self.random).await
+        verify_and_overwrite(&device, &mut disk.content, self.random).await?;
+        // The API's sleep waits for this.
+        device.wait_for_chain_compaction().await;
+        Ok(())
     }
 
     async fn sleep_disk(&mut self, index: usize) -> anyhow::Result<()> {

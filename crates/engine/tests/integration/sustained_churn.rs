@@ -1,5 +1,5 @@
 //! With default settings, GC keeps up with chains and trees of forks, and the cost of a purge does not grow with them.
-//! All times are simulated. `WAKEDISK_CHURN_SCALE=50` gives 10,000 generations and 20,000 forks.
+//! All times are simulated. `WAKEDISK_CHURN_SCALE=25` gives 10,000 generations and 20,000 forks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +46,8 @@ async fn run_chain(
         let disk = host.wake_disk(&fork).await;
         host.delete_disk(&parent).await;
         image.write_blocks(&disk, select_blocks(generation)).await;
+        // The API's sleep waits for this.
+        disk.wait_for_chain_compaction().await;
         host.sleep_disk(&fork).await;
         sleep_until(end).await;
     }
@@ -113,7 +115,7 @@ async fn keeps_up_with_chains_of_short_lived_forks() {
 #[tokio::test(start_paused = true)]
 async fn cost_of_a_purge_does_not_grow_with_its_chain() {
     for is_appending in [false, true] {
-        let (cluster, generation_count) = (Cluster::default(), 200 * get_scale());
+        let (cluster, generation_count) = (Cluster::default(), 400 * get_scale());
         let host = start_default_host(&cluster).await;
         let image = host.create_filled_disk("base", 16).await;
         let base_key = cluster.store.list_keys("packs/").remove(0);
@@ -127,7 +129,9 @@ async fn cost_of_a_purge_does_not_grow_with_its_chain() {
         let requests_per_generation = take_request_count(&requests) as u64 / generation_count;
         let name = format!("chain-{generation_count}");
         let usage_count = count_usage_requests(&host, &name, &requests).await;
-        cluster.assert_content(&name, &image).await;
+        image.assert_equal(&*host.wake_disk(&name).await).await;
+        host.sleep_disk(&name).await;
+        sleep_seconds(15).await;
         take_request_count(&requests);
 
         let is_freed = || cluster.store.get_object(&base_key).is_none() && cluster.count_objects("packs/") <= 2;
@@ -151,7 +155,7 @@ async fn cost_of_a_purge_does_not_grow_with_its_chain() {
 #[tokio::test(start_paused = true)]
 async fn cost_of_a_purge_does_not_grow_with_the_forks_of_its_parent() {
     for (is_named, is_parent_purged) in [(true, false), (true, true), (false, false), (false, true)] {
-        let (cluster, fork_count) = (Cluster::default(), 400 * get_scale() - 1);
+        let (cluster, fork_count) = (Cluster::default(), 800 * get_scale() - 1);
         let host = start_default_host(&cluster).await;
         let image = host.create_filled_disk("parent", 16).await;
         host.create_snapshot("parent", "base").await;
