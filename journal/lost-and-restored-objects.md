@@ -72,8 +72,8 @@ A finished head has no entry. With one object for each purged name, its loss lea
   harms no fork.
 - **Which of two heads is the right one.** Both are valid histories. GC keeps everything, and `fsck` names both. Likewise, a later incarnation hides a
   restored disk of that name, which `fsck` reports.
-- **An undelete or a fork that 0.5.0 has made** has no references until the audit or, for a fork, `wakedisk gc` has seen it. The audit learns of an undelete from its
-  redirect, which a restore overwrites. A host of 0.5.0 checks nothing.
+- **A fork that 0.5.0 has made** has no references until the audit or `wakedisk gc` has seen it. Its undeletes are found by a
+  [scan](bugs/k532-leftovers-of-a-later-state.md#undeletes-by-050). A host of 0.5.0 checks nothing.
 - **A lost head that 0.5.0 has finished,** until the audit has marked its key, and one of 0.4.0 before `finalize`. A new disk can take its key. Links compare the id, so no
   data is deleted, but putting the old object back then replaces the new head.
 

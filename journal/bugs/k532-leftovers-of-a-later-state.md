@@ -16,14 +16,27 @@ reads a chain of 0.5.0 once in full.
 **Test.** `head_that_is_left_over_from_an_undelete_deletes_nothing_of_the_restored_disk` and
 `shortcut_that_is_left_over_does_not_skip_a_restored_disk`, seen to fail without the fix.
 
-**Why the rest is open.** An undelete by 0.5.0 leaves one trace, its redirect, and the restore overwrites that. The undeleted head has no field, entry or pin that tells it from a disk which was created under its name: I compared
-`create_undeleted_head` with a creation. So only a comparison with the ids of all other heads finds the second one, and it must precede the first deletion for any disk of 0.5.0.
+## Undeletes by 0.5.0
+
+Such an undelete leaves one trace, its redirect, and the restore overwrites that. The undeleted head has no field, entry or pin that tells it from a disk which was created under its name: I compared
+`create_undeleted_head` with a creation. So only a comparison with the ids of all other heads finds the second one, and it must precede the first deletion.
 
 | Option | Verdict |
 |---|---|
 | Each head claims its id under `references/` before its first deletion | The one that is left over can be first |
 | `wakedisk gc` and `fsck` compare the ids that they read | The restored queue makes background GC come first |
-| GC deletes nothing of older disks until one scan has read every head, and written the references of all redirects and duplicates | It would work, once no host of 0.5.0 runs. It stops GC in every upgraded cluster meanwhile: two million heads take almost two hours at 300 operations a second, and the scan needs a shared position and a rule for hosts that go back. Not built |
-| The same with a cycle of the audit as that scan, and only for packs from before the upgrade | Needs no new scan, but at 2,500 disks a day for each host, a purge would leave its data stored for days after every upgrade. Not built |
+| A cycle of the audit as the scan | At 2,500 disks a day for each host, a purge would leave its data stored for days after every upgrade |
+| Only `finalize` scans | Leaves every cluster open until then |
+| One scan, and a marker that stays | The marker survives the restore, and 0.5.0 may have made another undelete in between |
+| Each process scans | 125 hosts would each read two million heads |
+| **`finalize` scans, and until then a scan counts while its host is running** | All hosts are stopped for a restore, so each is followed by a scan. A rolling upgrade takes one |
 
-The audit already writes those references over time, which closes the gap for a restore that comes later. No change reaches a host of 0.5.0.
+The leftover can also be a final tombstone, which would delete all packs of its id. Those outnumber the disks by far, so only `finalize` reads them all. Before that, GC searches the
+indexes when it finds objects of one.
+
+**Cost.** Before format 6, a host's first deletion waits for a heartbeat of the host that has scanned, or for a GET of every unfinished head, 256 at a time. At 110 ms a request, that is computed
+as 17 s for 40,000 disks and 14 minutes for two million; it was not measured. `finalize` reads every head once more, final tombstones included.
+
+**Test.** `head_that_is_left_over_from_an_old_undelete_deletes_nothing_of_the_restored_disk`, whose first case was seen to fail without the fix, and the finder's script with the binary of 0.5.0.
+
+**Limits.** No change reaches a host of 0.5.0, which still deletes such packs. A host that keeps running through a restore does not scan again.

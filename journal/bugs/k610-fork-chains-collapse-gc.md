@@ -2,17 +2,13 @@
 
 **Found by** an independent test of the lifecycle. Eight chains with a purge every 2 s stored 217 MiB for 32.
 
-**Cause.** Each examination of a tombstone walked its chain twice: forwards to the owner, and back again to see whether a shortcut
-had skipped it. The walks grew as GC fell behind, and used the whole rate.
+**Cause.** Jobs chased the end of their chain, each step read and listed every ancestor since the last confirmed shortcut, and a backlog shared
+one queue with all other purges. A first patch cached the end of each chain and merged the examinations of one disk. It left 481 unfinished tombstones.
 
-**Fix.** Partial. A host caches the end of each chain, merges the examinations of one disk, and walks back only for an entry,
-since only a late upload needs it. The successor's head replaces the listing of pins. Eight simulated chains of 100 generations,
-at 5.5 purges a second, end with 702 packs with the cache and the merging, and 373 with all of it; 8 are live. Not examining the
-direct successor after a transfer gave 127, but a single fast chain then took up to four times as much space over eight seeds, so
-that was dropped. GC still falls behind: each examination of an owner lists every ancestor since the last shortcut, a chain is
-released one generation after another, and a backlog shares the rate with other purges.
+**Fix.** [A redesign](../gc-convergence.md) of how an examination leads to the next. The finder's script then stored 44 to 56 MiB, and an unrelated purge took 2 s.
 
-**Cost.** None.
+**Cost.** The reads that follow a purge in a chain or tree are no longer limited by `--gc-rate` alone. A chain that only appends copies its small ancestors, and a sleep
+can wait for that, as it did for sparse ones. That wait was not timed.
 
-**Test.** None of its own. The finder's script passes since the first two changes, with an unrelated purge after 20 s instead of
-over 45, but had 481 unfinished tombstones.
+**Tests.** The four in `sustained_churn`, all seen to fail without the fix. `keeps_a_chain_whose_last_successor_is_purged_but_has_forks` was seen to fail without the new rule.
+The simulator's last phase fails in 15 of 40 seeds if a transfer does not lead to the owner. It did not notice the removal of the fixes of K611 and K615 in those seeds.

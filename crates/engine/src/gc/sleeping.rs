@@ -166,7 +166,9 @@ impl GcContext<'_> {
                     // A transfer does not change the successor's head, and the host that made it may have stopped since.
                     let may_have_late_packs =
                         role == SuccessorRole::OwnsPacks && had_successor && !self.is_affected_disk;
-                    let is_followed = !had_successor || is_successor_followed && !self.is_affected_disk;
+                    // A job that did so for each affected disk would never end. It enqueues one that has late uploads.
+                    let is_followed =
+                        !had_successor || is_successor_followed && (!self.is_affected_disk || self.job.is_none());
                     if is_followed || may_have_late_packs {
                         let owner = self.follow_successors(stored, may_have_late_packs).await?;
                         outcome.owner = owner.filter(|_| is_followed || self.scope == Scope::Scan);
