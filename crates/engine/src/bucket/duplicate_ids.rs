@@ -23,8 +23,6 @@ const CONCURRENT_HEAD_COUNT: usize = 256;
 pub(crate) struct IdScan<'a> {
     pub heads: &'a HeadStore,
     pub index: &'a HeadIndex,
-    /// Lists `heads/` besides the indexes, and so also finds redirects and final tombstones.
-    pub are_heads_listed: bool,
 }
 
 impl IdScan<'_> {
@@ -44,8 +42,9 @@ impl IdScan<'_> {
             }
             Ok(())
         };
+        // No index has a redirect, or a tombstone that only links its successor to its ancestors.
         let visit_page = move |range: KeyRange| async move {
-            let (mut rows, page) = self.index.list_audit_page(REQUESTER, &range, self.are_heads_listed).await;
+            let (mut rows, page) = self.index.list_audit_page(REQUESTER, &range, true).await;
             rows.retain(|row| row.needs_read() == is_unfinished);
             try_join_all(rows.into_iter().map(visit_row)).await.map(|_| page)
         };

@@ -1,6 +1,8 @@
 //! Until the bucket has format 6, a host deletes nothing before an [`IdScan`] that no restore of the bucket has followed.
 //!
-//! All hosts are stopped for a restore. So a host relies on its own scan, or on that of a host which is still running.
+//! All hosts are stopped for a restore. So a host relies on its own scan, or on a running host that has done either.
+
+use std::time::Duration;
 
 use wakedisk_format::{DiskKey, Head, IdScanKey, LogId, LogState, Marker, encode_object};
 use wakedisk_store::{Class, MAX_KEYS_PER_REQUEST};
@@ -11,10 +13,11 @@ use crate::error::{EngineError, Result};
 
 /// A host counts as stopped after this many heartbeat intervals without a heartbeat. That only costs another scan.
 const SILENT_INTERVAL_COUNT: usize = 3;
+const MIN_REPORTED_SCAN_DURATION: Duration = Duration::from_secs(300);
 
 impl Collector {
     fn get_id_scan(&self) -> IdScan<'_> {
-        IdScan { heads: &self.heads, index: &self.index, are_heads_listed: !self.gate.has_format_5() }
+        IdScan { heads: &self.heads, index: &self.index }
     }
 
     /// Returns true once the descriptor of `log_id` has had a heartbeat after this call.
@@ -46,8 +49,9 @@ impl Collector {
         None
     }
 
-    /// Of the hosts that start together, the one with the lowest log id scans.
-    async fn complete_id_scan(&self) -> Result<()> {
+    /// Of the hosts that start together, the one with the lowest log id scans. Other hosts wait for the marker of a started
+    /// scan, so this ends only with that of a complete one.
+    async fn complete_id_scan(&self) {
         let log_id = self.logs.wait_for_active().await.id;
         let write_marker = async |is_complete| {
             let key = IdScanKey { is_complete, log_id }.format_key();
@@ -55,18 +59,29 @@ impl Collector {
         };
         while !self.gate.has_format_6() {
             match self.find_running_scan(log_id).await {
-                Some(key) if key.is_complete => break,
+                Some(key) if key.is_complete => return write_marker(true).await,
                 Some(key) if key.log_id != log_id => tokio::time::sleep(self.config.gc.awake_interval).await,
                 Some(_) => {
                     tracing::info!("GC compares the ids of all disks before it deletes anything");
-                    self.get_id_scan().mark_duplicates(false).await?;
-                    write_marker(true).await;
-                    break;
+                    let Err(error) = self.get_id_scan().mark_duplicates(false).await else {
+                        return write_marker(true).await;
+                    };
+                    tracing::warn!(%error, "GC repeats the comparison of the ids of all disks");
+                    tokio::time::sleep(self.queue.poll_interval).await;
                 }
                 None => write_marker(false).await,
             }
         }
-        Ok(())
+    }
+
+    /// Never returns. A head that the store keeps refusing holds the scan up, and it may be the one with a duplicate id.
+    async fn report_slow_id_scan(&self) {
+        loop {
+            tokio::time::sleep(self.config.gc.pass_interval.max(MIN_REPORTED_SCAN_DURATION)).await;
+            let message = "GC deletes nothing until a host has read the heads of all disks";
+            tracing::error!("{message}");
+            self.state.totals.lock().add_error(message.to_owned());
+        }
     }
 }
 
@@ -81,10 +96,17 @@ impl GcContext<'_> {
         let owned_collector = collector.clone();
         let (sender, receiver) = tokio::sync::oneshot::channel();
         collector.supervisor.spawn_task("GC id scan", async move {
-            let complete_scan = || Box::pin(owned_collector.complete_id_scan());
-            _ = sender.send(owned_collector.state.id_scan.get_or_try_init(complete_scan).await.copied());
+            let complete_scan = || async {
+                tokio::select! {
+                    biased;
+                    () = Box::pin(owned_collector.complete_id_scan()) => {}
+                    () = owned_collector.report_slow_id_scan() => {}
+                }
+            };
+            owned_collector.state.id_scan.get_or_init(complete_scan).await;
+            _ = sender.send(());
         });
-        receiver.await.unwrap_or_else(|_| Err(EngineError::Conflict("the host is shutting down".to_owned())))
+        receiver.await.map_err(|_| EngineError::Conflict("the host is shutting down".to_owned()))
     }
 
     /// Precedes the deletion of objects with the id of `head`. That scan omits final tombstones, which rarely have any.

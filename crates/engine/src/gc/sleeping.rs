@@ -132,7 +132,8 @@ impl GcContext<'_> {
             || matches!(stored.head.state, DiskState::SoftDeleted | DiskState::Moved)
                 && !self.expire_disk(stored, outcome).await?
         {
-            outcome.owner.take_if(|_| !is_successor_followed);
+            // The destination of an undelete takes over all work, not only that of an owner.
+            outcome.affected_disks.extend(outcome.owner.take().filter(|_| is_successor_followed));
             return Ok(false);
         }
         if self.is_held(stored).await? {

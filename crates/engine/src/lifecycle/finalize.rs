@@ -66,7 +66,7 @@ impl<'a> Finalizer<'a> {
         self.check_hosts().await?;
         // Each later undelete writes its references.
         let (heads, index) = (&self.manager.heads, &self.manager.index);
-        IdScan { heads, index, are_heads_listed: true }.mark_duplicates(true).await?;
+        IdScan { heads, index }.mark_duplicates(true).await?;
         self.tenants.migrate_markers().await?;
         gate.advance_stage(FormatStage::Format6).await
     }

@@ -127,6 +127,23 @@ async fn purge_of_one_of_many_forks_lists_the_pins_of_few_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn frees_an_undeleted_parent_whose_forks_name_its_redirect() {
+    let (cluster, name) = (Cluster::default(), parse_name("parent"));
+    let host = start_host(&cluster).await;
+    host.create_filled_disk("parent", 4).await;
+    for fork_name in ["left", "right"] {
+        fork_current_content(&host, fork_name, "parent").await;
+    }
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    host.engine.undelete_disk(&name, None, &name).await.unwrap();
+    for name in ["parent", "left", "right"] {
+        host.delete_disk(name).await;
+        sleep_seconds(10).await;
+    }
+    cluster.assert_no_data();
+}
+
+#[tokio::test(start_paused = true)]
 async fn usage_does_not_read_each_generation_of_another_chain() {
     let cluster = Cluster::default();
     let host = start_host(&cluster).await;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use wakedisk_engine::{GcOptions, GcReport};
 use wakedisk_format::{DiskState, Head, keys};
-use wakedisk_test_support::MemoryStore;
+use wakedisk_test_support::{MemoryStore, Method};
 
 use super::{read_head, remove_object, replace_by_fork};
 use crate::fixture::{Cluster, Host, Image, parse_name, sleep_seconds};
@@ -298,6 +298,55 @@ async fn head_that_is_left_over_from_an_old_undelete_deletes_nothing_of_the_rest
             );
             image.assert_equal(&*hosts[1].wake_disk("disk").await).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_scan_finds_a_left_over_tombstone_that_no_index_has() {
+    let cluster = create_format_5_cluster();
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("base", 8).await;
+    host.create_snapshot("base", "forked").await;
+    host.create_fork("disk", "base", "forked").await;
+    let image = host.update_disk("disk", &image, 0..8).await;
+    host.engine.shut_down().await.unwrap();
+    let (copy, host) = (cluster.store.copy(), cluster.start_host().await);
+    rename_disk(&host, "disk", "other").await;
+    replace_by_fork(&host, "other", "fork").await;
+    host.update_disk("fork", &image, 0..8).await;
+    for _ in 0..3 {
+        host.collect_garbage().await;
+    }
+    assert_eq!(cluster.count_objects("deleted/other/"), 0);
+    cluster.store.list_keys("references/").iter().for_each(|key| cluster.store.set_object(key, None));
+    host.engine.shut_down().await.unwrap();
+    restore_objects(&cluster, &copy);
+    run_passes(&cluster).await;
+    image.assert_equal(&*cluster.start_host().await.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_waits_for_no_id_scan_that_another_host_has_only_announced() {
+    for stopped_index in 0..2 {
+        let cluster = create_format_5_cluster();
+        let hosts = [cluster.start_collecting_host().await, cluster.start_collecting_host().await];
+        let gates = hosts.each_ref().map(|host| host.hold_requests(Method::Put, "gc/id-scans/started"));
+        for ((host, gate), name) in hosts.iter().zip(&gates).zip(["first", "second"]) {
+            host.create_filled_disk(name, 1).await;
+            host.delete_disk(name).await;
+            gate.wait_until_reached().await;
+        }
+        // The first host has completed its scan before the announcement of the second arrives.
+        for gate in gates {
+            gate.open();
+            sleep_seconds(10).await;
+        }
+        hosts[stopped_index].engine.shut_down().await.unwrap();
+        let host = cluster.start_collecting_host().await;
+        host.create_filled_disk("third", 1).await;
+        host.delete_disk("third").await;
+        sleep_seconds(15).await;
+        cluster.assert_no_data();
     }
 }
 
