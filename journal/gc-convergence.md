@@ -51,4 +51,51 @@ snapshots also reads them. An ancestor with over three packs of live data is not
 
 ## Measured
 
-MEASURED
+All runs shared a machine whose load was 90 to 280. Requests include those of the users' operations.
+
+### 10,000 generations and 20,000 forks
+
+Real engines in simulated time, at 15 to 40 ms a request (`WAKEDISK_CHURN_SCALE=25`), and the binary on a store with 1 to 2 ms, at ten generations a second:
+
+| | Requests for each generation | `usage` | The last purge, until all data is free |
+|---|---|---|---|
+| 200 generations that overwrite, before | 103 | 13 | Not within 600 s and 41,370 requests |
+| The same, now | 86 | 13 | 117 requests, 3.9 s |
+| 10,000 generations that overwrite | 87 | 13 | 121 requests, 3.9 s |
+| 400 generations that append | 211 | 19 | 153 requests, 4.5 s |
+| 10,000 generations that append, on the binary | 91 to 128 | 29 | 60 requests, 2.1 s |
+
+After that last purge on the binary, 6,639 skipped tombstones remained, and 666 of them after 20 minutes, when the run was ended.
+
+| Requests for `usage` / for the purge of one fork | 399 forks, before | 399 | 19,999 | 19,999 on the binary |
+|---|---|---|---|---|
+| Of a named snapshot | 7 / 23 | 7 / 23 | 10 / 33 | |
+| The same, with a purged parent | 16 / 78 | 16 / 78 | 17 / 90 | |
+| Of the current content | 404 / 544 | 7 / 132 | 102 / 262 | 107 / 265 |
+| The same, with a purged parent | | 16 / 154 | 16 / 249 | 19 / 258 |
+
+Each of these purges had freed its packs after 2.0 to 2.2 s. Sixteen chains at 8 generations a second took 149 requests for each, and an unrelated purge 2.1 s.
+
+### An hour at 8 lifetimes a second
+
+`tests/reproductions/run_agent_traffic.py` ran 28,792 verified lifetimes on one host with default settings and the standard store, on a release build from before the fixes of
+K850, K851 and K940 to K944. GC counted no error, and `fsck --verify-data` found no problem. Samples are a minute apart.
+
+| Minutes | 1-10 | 11-20 | 21-30 | 31-40 | 41-50 | 51-60 |
+|---|---|---|---|---|---|---|
+| Packs in MiB, mean / maximum | 160 / 183 | 176 / 190 | 193 / 204 | 193 / 207 | 188 / 204 | 185 / 198 |
+| Batches in the queue, mean / maximum | 480 / 779 | 750 / 893 | 828 / 901 | 947 / 1,039 | 903 / 987 | 1,012 / 1,212 |
+| Unfinished tombstones in `deleted/`, mean / maximum | 204 / 236 | 262 / 288 | 309 / 336 | 318 / 342 | 309 / 344 | 338 / 372 |
+| Pins, mean / maximum | 1,251 / 1,892 | 2,381 / 2,606 | 3,175 / 3,507 | 3,684 / 3,923 | 4,200 / 4,420 | 4,091 / 4,384 |
+| Slowest purge of an unrelated disk, s | 2.8 | 2.2 | 3.5 | 3.3 | 3.4 | 2.6 |
+| Requests of all kinds for each lifetime | 186 | 196 | 198 | 205 | 201 | 212 |
+
+Stored bytes are level from minute 20 on. The queue is nearly level from minute 30 on, but its last ten minutes were the highest, so a slow drift is not ruled out.
+All packs were gone 26 s after the last disk's purge. The pins follow the age of the longest chains, which live for up to 80 minutes; they fell from minute 50 on. No batch was overdue in a look at
+minute 37. Most were intents of jobs, which probably wait for one of the four relocations.
+
+The previous code stored 111, 180, 264, 349 and 418 MiB after the first five minutes of this traffic, and from the third on an unrelated purge took over 30 s.
+
+### The LISTs after a zone's recovery
+
+A full-size run had shown about 65,000. That was not reproduced. It matches two for each of the 33,000 disks of a zone: a new holder lists the packs and the references once.

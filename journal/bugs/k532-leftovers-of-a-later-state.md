@@ -32,11 +32,13 @@ Such an undelete leaves one trace, its redirect, and the restore overwrites that
 | **`finalize` scans, and until then a scan counts while its host is running** | All hosts are stopped for a restore, so each is followed by a scan. A rolling upgrade takes one |
 
 The leftover can also be a final tombstone, which would delete all packs of its id. Those outnumber the disks by far, so only `finalize` reads them all. Before that, GC searches the
-indexes when it finds objects of one.
+other heads when it finds objects of one.
 
-**Cost.** Before format 6, a host's first deletion waits for a heartbeat of the host that has scanned, or for a GET of every unfinished head, 256 at a time. At 110 ms a request, that is computed
+**Cost.** Before format 6, a host's first deletion waits for a heartbeat of the host that has scanned, or for a listing of `heads/` and a GET of every unfinished head, 256 at a time. At 110 ms a request, that is computed
 as 17 s for 40,000 disks and 14 minutes for two million; it was not measured. `finalize` reads every head once more, final tombstones included.
 
 **Test.** `head_that_is_left_over_from_an_old_undelete_deletes_nothing_of_the_restored_disk`, whose first case was seen to fail without the fix, and the finder's script with the binary of 0.5.0.
 
-**Limits.** No change reaches a host of 0.5.0, which still deletes such packs. A host that keeps running through a restore does not scan again.
+**Limits.** No change reaches a host of 0.5.0, which still deletes such packs. A host that keeps running through a restore does not scan again. A head that the store
+refuses for good stops all deletions before format 6, which is reported: skipping it after a timeout would also skip heads in an outage. An independent test found two defects
+of the first version, [K940](k940-id-scan-misses-retired-tombstone.md) and [K943](k943-stale-scan-marker-stops-gc.md).
