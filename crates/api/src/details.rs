@@ -91,7 +91,7 @@ pub struct IoTotals {
     pub write_count: u64,
     pub written_bytes: u64,
     pub flush_count: u64,
-    /// The counts begin later than the wake, because the daemon has crashed or was upgraded from release 0.4.0.
+    /// The counts begin later than the wake, because the daemon has crashed.
     pub is_partial: bool,
 }
 

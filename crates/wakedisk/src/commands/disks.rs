@@ -54,9 +54,12 @@ impl CreateArgs {
     /// Returns whether an existing disk may have other content than this command would have given it.
     async fn may_have_other_content(&self, client: &Client, creation: &Creation) -> Result<bool, ApiError> {
         let Creation { disk, attachment, .. } = creation;
-        // The first wake may be that of this command, or of the one that it repeats.
+        // The first wake may be that of this command, or of the one that it repeats, which has had no guest.
         if attachment.as_ref().map_or(disk.epoch > 0, |attachment| attachment.epoch > 1) {
             return Ok(true);
+        } else if attachment.is_some() {
+            let totals = client.get_disk_status(&disk.name).await?.export.and_then(|export| export.attachment_io);
+            return Ok(totals.is_none_or(|totals| totals.is_partial || totals.read_count + totals.write_count > 0));
         }
         // An imported disk has data without a wake.
         Ok(self.from.is_none() && (disk.parent.is_some() || client.get_disk_usage(&disk.name).await?.stored_bytes > 0))

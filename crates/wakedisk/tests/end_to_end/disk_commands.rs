@@ -84,10 +84,13 @@ async fn create_refuses_an_existing_disk_that_may_have_other_content() {
         "sleep fork",
         "create woken --size 4K",
         "wake woken",
+        "create running --from imported@v1",
     ] {
         read_stdout(&mut build_command(text));
     }
+    write_blocks(&fixture.connect_guest("running", 0, false).await, 0, 1).await;
     for text in [
+        "create running --from imported@v1 --wake",
         "create woken --size 4K",
         "create imported --size 4K",
         "create fork --from imported@v1",

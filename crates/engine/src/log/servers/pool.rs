@@ -215,7 +215,9 @@ impl ServerPool {
         let duration = health
             .get_recent_quarantine(now)
             .map_or(Duration::ZERO, |previous| (previous.duration * 2).clamp(MIN_QUARANTINE, MAX_QUARANTINE));
-        (health.status, health.quarantine) = (None, Some(Quarantine { end: now + duration, duration, cause }));
+        // An error stays, since it shows that the server's members of earlier groups are lost too.
+        health.status.take_if(|status| status.is_ok());
+        health.quarantine = Some(Quarantine { end: now + duration, duration, cause });
         health.failure_count += 1;
         self.has_changed.notify_waiters();
     }
