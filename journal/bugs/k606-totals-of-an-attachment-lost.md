@@ -8,6 +8,8 @@ and a crash also dropped all that the attachment had counted.
 **Fix.** Each end calls `report_totals`, which logs `attachment has ended` once for an attachment. `sleep?attachment=` returns the totals whoever holds the disk now. The write journal has the
 totals from each opening and detachment, and every 10 s in between.
 
+An independent test of this fix got the totals of one disk's attachment through another disk's name. They are now kept by both.
+
 **Cost.** One timer for each awake disk, and a write to the journal's header when its totals have changed.
 
 **Remainder.** The totals end with their host or its write journal. A crash between the report and the journal's removal adds a second line with `is_partial` and the same attachment id.

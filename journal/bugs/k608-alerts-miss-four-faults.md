@@ -11,4 +11,4 @@
 
 **Cost.** A target that lags has one alert for each of its hosts.
 
-**Tests.** `end_to_end/alerts.rs` causes each fault in real processes, and lets promtool evaluate the packaged rules on their scrapes, in simulated time. Those of the first, third and fourth row failed before the fix.
+**Tests.** `end_to_end/alerts.rs` causes each fault in real processes, and lets promtool evaluate the packaged rules on their scrapes, in simulated time. All four failed without their fixes.

@@ -9,4 +9,4 @@ other request shows earlier versions without a permission of its own.
 
 **Cost.** One GET for each `destroy`, and hosts that get that command need `s3:GetBucketVersioning`.
 
-**Test.** `a_bucket_whose_versioning_status_is_forbidden_does_not_count_as_unversioned`, seen to fail without the fix. `a_bucket_whose_versioning_is_suspended_counts_as_versioned` tests the status.
+**Test.** `a_bucket_whose_versioning_status_is_forbidden_does_not_count_as_unversioned`, seen to fail without the fix. `a_bucket_whose_versioning_is_suspended_counts_as_versioned` tests the status, and also failed with its fix disabled.

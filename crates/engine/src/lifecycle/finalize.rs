@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use wakedisk_format::{DiskKey, DiskState, Features, GcEntry, Head, LogDescriptor, LogState};
+use wakedisk_format::{DiskKey, DiskState, Features, GcEntry, Head, LogDescriptor, LogState, TENANTS_PREFIX};
 use wakedisk_store::{Class, Requester};
 
 use super::DiskManager;
@@ -53,6 +53,7 @@ impl<'a> Finalizer<'a> {
             self.report.lock().was_finalized = true;
             return Ok(());
         }
+        self.check_key_store().await?;
         self.check_hosts().await?;
         self.check_guests().await?;
         self.check_hosts().await?;
@@ -69,6 +70,15 @@ impl<'a> Finalizer<'a> {
         IdScan { heads, index }.mark_duplicates(true).await?;
         self.tenants.migrate_markers().await?;
         gate.advance_stage(FormatStage::Format6).await
+    }
+
+    /// Fails if this host cannot migrate the markers of the cluster's tenants.
+    async fn check_key_store(&self) -> Result<()> {
+        let list_markers = || self.manager.store.list_page(REQUESTER, TENANTS_PREFIX, None, 1);
+        if self.tenants.keys.has_key_store() || list_markers().await.objects.is_empty() {
+            return Ok(());
+        }
+        Err(EngineError::Conflict("this cluster has tenants, so run `finalize` on a host with --key-store".to_owned()))
     }
 
     /// A starting host reads the stage again after it has opened its log, so it is either awaited here or informed.

@@ -56,8 +56,9 @@ impl Admission {
             let is_import = |head: &Head| head.state == DiskState::Creating && head.reservation.is_none();
             let newest = heads.read_newest_head(requester, &self.name).await?;
             let import = newest.filter(|stored| is_import(&stored.head) && stored.head.get_tenant_name() == tenant);
-            let mut import = import.ok_or(refusal)?;
             // A request that is refused anyway leaves the import running.
+            let is_exceeded = self.quotas.find_keepers(&self.name, tenant).iter().any(|keeper| keeper.is_exceeded());
+            let mut import = import.filter(|_| !is_exceeded).ok_or(refusal)?;
             self.reserve_amount(tenant, amount - QuotaAmount::from_disk(import.head.size)).await?;
             while is_import(&import.head) {
                 import = heads.end_creation(requester, &import).await?;

@@ -122,6 +122,14 @@ impl Keeper {
         self.state.lock().stored.as_ref().map(|stored| stored.ledger.count_id)
     }
 
+    /// Returns whether both the ledger and this process's latest count, if any, are above the limit.
+    pub fn is_exceeded(&self) -> bool {
+        let state = self.state.lock();
+        let usages =
+            [state.stored.as_ref().map(|stored| stored.ledger.settled), state.last_count.map(|(_, usage)| usage)];
+        usages[0].is_some() && usages.iter().flatten().all(|usage| !usage.is_within(state.limit))
+    }
+
     pub fn add_credit(self: &Arc<Self>, credit: Credit) {
         let mut state = self.state.lock();
         if state.credit.count_id != credit.count_id {

@@ -62,7 +62,7 @@ pub struct Exports {
     mode: tokio::sync::watch::Sender<mode::Mode>,
     pub metrics: Arc<Metrics>,
     /// Those of the attachments whose end this process has recently reported.
-    final_totals: Cache<AttachmentId, IoTotals>,
+    final_totals: Cache<(String, AttachmentId), IoTotals>,
     /// What the last attachment of each disk on this host owes to its rate limits.
     rate_debts: Cache<DiskId, Debt>,
     state: Mutex<State>,

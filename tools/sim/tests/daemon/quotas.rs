@@ -199,8 +199,10 @@ async fn holder_reports_the_requests_of_an_attachment_however_it_ends() {
             resume_exports(host.daemon.exports.clone()).await.unwrap().await;
         }
         tokio::time::sleep(Duration::from_secs(30)).await;
-        let disk =
-            host.client.sleep_attachment("disk", &SleepQuery { attachment, ..Default::default() }).await.unwrap();
+        let query = SleepQuery { attachment, ..Default::default() };
+        create_disk(&host.client, "other", None).await;
+        assert_eq!(host.client.sleep_attachment("other", &query).await.unwrap().attachment_io, None);
+        let disk = host.client.sleep_attachment("disk", &query).await.unwrap();
         let expected = IoTotals { write_count: 1, written_bytes: 8192, flush_count: 1, ..IoTotals::default() };
         assert_eq!((disk.host.as_deref(), disk.attachment_io), (Some("host-1"), Some(expected)), "ending={ending}");
     }

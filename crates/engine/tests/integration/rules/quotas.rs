@@ -430,6 +430,9 @@ async fn request_that_cannot_replace_an_import_within_the_quota_leaves_it_runnin
     let import = host.engine.begin_import(&name, SIZE).await.unwrap();
     let result = host.engine.create_disk(&name, 2 * SIZE).await;
     assert!(matches!(result, Err(EngineError::QuotaExceeded(_))), "result={result:?}");
+    host.engine.quotas.set_limits([(Account::Prefix("a.".into()), QuotaAmount::from_disk(SIZE / 2))].into());
+    let result = host.engine.create_disk(&name, SIZE).await;
+    assert!(matches!(result, Err(EngineError::QuotaExceeded(_))), "result={result:?}");
     import.finish().await.unwrap();
 }
 

@@ -193,6 +193,9 @@ async fn record_of_the_previous_release_disables_a_tenant_only_until_the_finaliz
         let [current, restored] = if is_disabled { [disabled, enabled] } else { [enabled, disabled] };
         cluster.key_store.set_object(RECORD_KEY, current);
         sleep_seconds(100).await;
+        let keyless = Cluster { store: cluster.store.clone(), host_count: 50.into(), ..Cluster::default() };
+        let keyless = keyless.start_host().await;
+        assert_conflict(keyless.engine.finalize_bucket(&Default::default()).await, "--key-store");
         host.engine.finalize_bucket(&Default::default()).await.unwrap();
         if !is_adopted_first {
             tenants.adopt_key_store(None).await.unwrap();

@@ -266,14 +266,20 @@ async fn sleep_disk(
     let describe_result = |info: DiskInfo| {
         let last_id =
             info.details.last_holder.as_ref().filter(|_| info.holder.is_none()).map(|last| last.attachment_id);
-        Disk { attachment_io: daemon.exports.find_final_totals(attachment_id.or(last_id)), ..describe_disk(info) }
+        Disk {
+            attachment_io: daemon.exports.find_final_totals(name.as_str(), attachment_id.or(last_id)),
+            ..describe_disk(info)
+        }
     };
     let result = daemon.run_with_timeout(sleep).await.map(describe_result);
     let forward =
         origin.forward_to_holder(&daemon, result, async |client| client.sleep_attachment(name.as_str(), &query).await);
     let disk = forward.await?;
     // The current holder does not know the totals of an earlier attachment on this host.
-    Ok(Json(Disk { attachment_io: disk.attachment_io.or(daemon.exports.find_final_totals(attachment_id)), ..disk }))
+    Ok(Json(Disk {
+        attachment_io: disk.attachment_io.or(daemon.exports.find_final_totals(name.as_str(), attachment_id)),
+        ..disk
+    }))
 }
 
 /// Check that this host has an attachment open, and can write to the object store

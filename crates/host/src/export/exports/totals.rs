@@ -17,15 +17,15 @@ impl Exports {
             );
             Ok::<_, std::convert::Infallible>(totals)
         };
-        _ = self.final_totals.get_or_insert_with(&attachment, log_totals);
+        _ = self.final_totals.get_or_insert_with(&(disk.to_owned(), attachment), log_totals);
     }
 
     pub fn report_export_totals(&self, export: &Export) {
         self.report_totals(export.disk().name().as_str(), export.disk().attachment_id(), export.device.get_totals());
     }
 
-    /// Returns the totals of `attachment`, if this process has recently reported them.
-    pub fn find_final_totals(&self, attachment: Option<AttachmentId>) -> Option<IoTotals> {
-        self.final_totals.get(&attachment?)
+    /// Returns the totals of `attachment`, if it is one of `disk` and this process has recently reported them.
+    pub fn find_final_totals(&self, disk: &str, attachment: Option<AttachmentId>) -> Option<IoTotals> {
+        self.final_totals.get(&(disk.to_owned(), attachment?))
     }
 }
