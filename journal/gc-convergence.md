@@ -63,8 +63,10 @@ Real engines in simulated time, at 15 to 40 ms a request (`WAKEDISK_CHURN_SCALE=
 | The same, now | 86 | 13 | 117 requests, 3.9 s |
 | 10,000 generations that overwrite | 87 | 13 | 121 requests, 3.9 s |
 | 400 generations that append | 211 | 19 | 153 requests, 4.5 s |
+| 10,000 generations that append, with packs of 1 MiB | 332 | 31 | 280 requests, 7.3 s |
 | 10,000 generations that append, on the binary | 91 to 128 | 29 | 60 requests, 2.1 s |
 
+The 332 exceed the test's bound of 250, so that test fails at this scale. The likely cause is the limit above: its 21 MiB are many times three of its small packs.
 After that last purge on the binary, 6,639 skipped tombstones remained, and 666 of them after 20 minutes, when the run was ended.
 
 | Requests for `usage` / for the purge of one fork | 399 forks, before | 399 | 19,999 | 19,999 on the binary |
@@ -91,7 +93,8 @@ K850, K851 and K940 to K944. GC counted no error, and `fsck --verify-data` found
 | Requests of all kinds for each lifetime | 186 | 196 | 198 | 205 | 201 | 212 |
 
 Stored bytes are level from minute 20 on. The queue is nearly level from minute 30 on, but its last ten minutes were the highest, so a slow drift is not ruled out.
-All packs were gone 26 s after the last disk's purge. The pins follow the age of the longest chains, which live for up to 80 minutes; they fell from minute 50 on. No batch was overdue in a look at
+All packs were gone 26 s after the last disk's purge. Twelve minutes later, 106 pins were left, and were going at 0.75 a second: that is the pace of one chain on this store.
+The pins follow the age of the longest chains, which live for up to 80 minutes; they fell from minute 50 on. No batch was overdue in a look at
 minute 37. Most were intents of jobs, which probably wait for one of the four relocations.
 
 The previous code stored 111, 180, 264, 349 and 418 MiB after the first five minutes of this traffic, and from the third on an unrelated purge took over 30 s.
