@@ -93,7 +93,7 @@ K850, K851 and K940 to K944. GC counted no error, and `fsck --verify-data` found
 | Requests of all kinds for each lifetime | 186 | 196 | 198 | 205 | 201 | 212 |
 
 Stored bytes are level from minute 20 on. The queue is nearly level from minute 30 on, but its last ten minutes were the highest, so a slow drift is not ruled out.
-All packs were gone 26 s after the last disk's purge. Twelve minutes later, 106 pins were left, and were going at 0.75 a second: that is the pace of one chain on this store.
+All packs were gone 26 s after the last disk's purge. The last pin went after 819 s: on this store, a chain releases 0.75 tombstones a second.
 The pins follow the age of the longest chains, which live for up to 80 minutes; they fell from minute 50 on. No batch was overdue in a look at
 minute 37. Most were intents of jobs, which probably wait for one of the four relocations.
 
