@@ -8,7 +8,7 @@ And a request was refused after 5 s if only grants kept it from fitting, althoug
 **Fix.** A create, fork, import or undelete that does not fit reserves what it needs beyond the unfinished import of its name, cancels that, and waits for a count. A count includes only linked
 reservations. A request outwaits an abandoned permit and a silent host's grant, so it succeeds, or gets `timeout`. The simulator no longer accepts `quota_exceeded` beside an abandoned undelete.
 
-An independent test of this fix found that an account above a lowered limit cancelled the import, and then refused the request. It now refuses first.
+An independent test of this fix found that an account above a lowered limit cancelled the import, and then refused the request. [That is partly open](k961-refused-create-cancels-import.md).
 
 **Cost.** A refusal reads the name's head. One that only running requests cause takes 20 s instead of 5 s. A repetition within a minute of the crash can wait for the rest of that minute, counted from the first
 request after it. Ending a grant with its host's takeover would be faster, but a host that was taken over may still commit.
