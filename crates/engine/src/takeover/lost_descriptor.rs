@@ -91,24 +91,19 @@ impl Recoverer {
             |url: &String| ServerMember { url: url.clone(), zone: String::new(), incarnation: 0.into() };
         let members = Vec::from_iter(urls.into_iter().map(create_member));
         let create_group = |number| ServerGroup { number, members: members.clone(), ..ServerGroup::default() };
-        for bucket_id in remove_duplicates(locations.iter().map(|location| location.bucket_id)) {
-            let sources = copy_with_sources(
-                &LogDescriptor::default(),
-                None,
-                bucket_id,
-                vec![create_group(0)],
-                Default::default(),
-            );
+        let find_groups = async |bucket_id| {
+            let sources = vec![create_group(0)];
+            let sources = copy_with_sources(&LogDescriptor::default(), None, bucket_id, sources, Default::default());
             let (streams, _) = self.list_log_streams(log_id, &sources).await;
             let numbers = BTreeSet::from_iter(streams.iter().map(|listed| listed.summary.stream.group_number));
-            if !numbers.is_empty() {
-                return (bucket_id, numbers.into_iter().map(create_group).collect());
-            }
-        }
-        (self.config.bucket_id, Vec::new())
+            (bucket_id, Vec::from_iter(numbers.into_iter().map(create_group)))
+        };
+        let bucket_ids = remove_duplicates(locations.iter().map(|location| location.bucket_id));
+        let results = join_all(bucket_ids.into_iter().map(&find_groups)).await;
+        results.into_iter().find(|(_, groups)| !groups.is_empty()).unwrap_or((self.config.bucket_id, Vec::new()))
     }
 
-    /// Returns the first set of log stores that has lane groups of the log, with those groups.
+    /// Returns the first of the sets in which the most log stores have slots of the log, with its lane groups.
     async fn find_lane_groups(
         &self,
         log_id: LogId,
@@ -118,14 +113,16 @@ impl Recoverer {
             let slots = &self.log_stores.connect(address).ok()?.slots;
             timeout(LISTING_TIMEOUT, slots.list_slots(Class::Recovery, log_id, usize::MAX)).await.ok()
         };
-        for addresses in remove_duplicates(locations.iter().map(|location| &location.log_stores)) {
+        let find_groups = async |addresses: &Vec<LogStoreAddress>| {
             let listings = join_all(addresses.iter().map(&list_slots)).await;
-            let groups = build_lane_groups(listings.into_iter().flatten().flatten());
-            if !groups.is_empty() {
-                return (addresses.clone(), groups);
-            }
-        }
-        Default::default()
+            let store_count = listings.iter().flatten().filter(|slots| !slots.is_empty()).count();
+            (store_count, addresses.clone(), build_lane_groups(listings.into_iter().flatten().flatten()))
+        };
+        let sets = remove_duplicates(locations.iter().map(|location| &location.log_stores));
+        let results = join_all(sets.into_iter().map(&find_groups)).await;
+        let found =
+            results.into_iter().rev().filter(|(.., groups)| !groups.is_empty()).max_by_key(|(count, ..)| *count);
+        found.map(|(_, addresses, groups)| (addresses, groups)).unwrap_or_default()
     }
 }
 

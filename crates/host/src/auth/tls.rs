@@ -68,7 +68,8 @@ impl TlsFiles {
             ServerConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions()?;
         let config = builder.with_no_client_auth().with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
         let server_config = self.identity.is_some().then(|| config.into());
-        Ok(Tls { server_config, authorities: None, roots: None, validity_error: None })
+        let roots = self.authorities.as_ref().map(|_| Arc::new(RootCertStore::empty()));
+        Ok(Tls { server_config, authorities: None, roots, validity_error: None })
     }
 
     /// Fails unless a host with the same `--tls-ca` would accept the certificate at `api_url`, at some time. A log

@@ -225,7 +225,7 @@ async fn missing_files_yield_credentials_only_for_waiting_guests_and_keep_tls_on
     let settings = ApiSettings { token_file, tls_cert, tls_key, tls_ca, allow_cleartext_tokens: false };
     assert!(Credentials::load(&settings, None, false).await.is_err());
     let mut credentials = Credentials::load(&settings, None, true).await.unwrap().0;
-    assert!(credentials.tls_config.is_some() && credentials.get_authorities().is_none());
+    assert!(credentials.tls_config.is_some() && credentials.get_authorities().is_some_and(|roots| roots.is_empty()));
     // The reloads report the files, which are not in use.
     credentials.reload_tokens(None, &settings).await.unwrap_err();
     credentials.reload_tls_files(None, &settings).await.unwrap_err();

@@ -40,6 +40,26 @@ async fn disks_behind_a_lost_descriptor_are_freed_only_on_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn discard_behind_a_lost_descriptor_waits_for_all_silent_sets_of_log_stores_at_once() {
+    let (mut scenario, name) = (Scenario::start().await, parse_name("disk"));
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let log_stores = order.map(|index| Zones::list_addresses().remove(index)).into();
+        let locations = wakedisk_format::LogLocations { bucket_id: 0.into(), log_servers: Vec::new(), log_stores };
+        let key = format!("cluster/log-locations/{order:?}");
+        scenario.cluster.store.set_object(&key, Some(wakedisk_format::encode_object(&key, &locations)));
+    }
+    scenario.write_and_flush([0]).await;
+    scenario.holder.process.crash();
+    scenario.cluster.store.set_object(&scenario.descriptor_key, None);
+    let host = scenario.cluster.start_host().await;
+    host.zone_connections.0.iter().for_each(|zone| zone.set_interceptor(lose_requests(ANY_REQUEST)));
+    // The clock is simulated, and this is the default timeout of the API for a discard.
+    let discard = host.engine.accept_checkpoint(&name, true);
+    tokio::time::timeout(std::time::Duration::from_secs(130), discard).await.unwrap().unwrap();
+    scenario.image.assert_equal(&*host.wake_disk("disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn discard_behind_a_lost_descriptor_keeps_the_flushes_in_the_log_stores() {
     let configure = |config: &mut EngineConfig| config.log_stores = Zones::list_addresses();
     for (has_log_stores, is_zone_silent) in [(true, false), (true, true), (false, false)] {
