@@ -22,6 +22,8 @@ listings of awake disks are incomplete.
 
 The stages stay in one order: a bucket without indexes first completes format 5. One object with two independent flags would have saved that bucket one wait of 2 s.
 
+An independent test showed that 0.5.0 can also join in a race with `finalize`: [K930](bugs/k930-old-host-outlasts-finalize.md).
+
 ## Hosts of 0.4.0
 
 They are refused, which ends [K595](bugs/k595-hosts-of-0.4.0.md). Deleted with them: the rollback of a hand-over to protocol 1, with the model's rule `AbandonJournalBeforeRollback`; the request for the daemon's version;

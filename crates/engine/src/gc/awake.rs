@@ -479,7 +479,9 @@ impl<'a> AwakeDiskCollector<'a> {
     async fn queue_deletions(&mut self, head: &Head, garbage: Vec<(String, u64)>) -> Result<()> {
         // The inventory lacks `garbage`, so it is incomplete if this fails or the disk closes.
         let listing = self.listing.take();
-        self.context.check_garbage(&mut self.checked_ids, self.disk.key(), head, &garbage).await?;
+        self.context
+            .check_garbage(&mut self.checked_ids, self.disk.key(), head, &self.roots.ancestor_keys, &garbage)
+            .await?;
         self.listing = listing;
         let head_precondition = self.context.create_precondition(self.disk.key(), head);
         let preconditions = self.roots.list_preconditions(head, head_precondition, &garbage);

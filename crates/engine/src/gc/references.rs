@@ -22,6 +22,7 @@ impl GcContext<'_> {
         checked_ids: &mut BTreeSet<DiskId>,
         key: &DiskKey,
         head: &Head,
+        ancestor_keys: &[(DiskId, DiskKey)],
         garbage: &[(String, u64)],
     ) -> Result<()> {
         let packs: Vec<PackId> = garbage.iter().filter_map(|(key, _)| keys::parse_pack_key(key)).collect();
@@ -31,12 +32,23 @@ impl GcContext<'_> {
         }
         self.wait_for_id_scan().await?;
         self.check_final_tombstone(key, head).await?;
-        for disk_id in &BTreeSet::from_iter(packs.iter().map(|pack| pack.disk_id).chain([head.id])) - checked_ids {
+        // An inherited pack is also needed by another head with the id of any ancestor between its disk and `head`.
+        let mut disk_ids = BTreeSet::from_iter(packs.iter().map(|pack| pack.disk_id).chain([head.id]));
+        let nearer_count = ancestor_keys.iter().rposition(|(id, _)| disk_ids.contains(id)).unwrap_or(0);
+        disk_ids.extend(ancestor_keys[..nearer_count].iter().map(|(id, _)| *id));
+        for disk_id in &disk_ids - checked_ids {
             if disk_id != head.id {
                 self.charge_operations(1).await;
                 let references =
                     self.collector.heads.list_references(self.get_requester(), disk_id, &BTreeSet::new()).await;
-                self.find_only_owner(disk_id, references.head_keys).await?;
+                // Rule `CheckOtherHeads`: the ancestor may have been released since it was read.
+                let owner = self.find_only_owner(disk_id, references.head_keys).await?;
+                if let Some(owner) = owner.filter(|owner| !ancestor_keys.contains(&(disk_id, owner.clone()))) {
+                    let (name, owner) = (&key.name, HeadStore::format_key(&owner));
+                    return Err(EngineError::Conflict(format!(
+                        "the packs that disk {name} has inherited belong to {owner}"
+                    )));
+                }
             } else {
                 self.require_ownership(key, head).await?;
             }

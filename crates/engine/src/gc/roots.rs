@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use wakedisk_format::{
-    BLOCK_SIZE, DiskId, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, Spread, keys,
+    BLOCK_SIZE, DiskId, DiskKey, Head, Location, ManifestRef, PackId, PackUsage, RunRef, Snapshot, Spread, keys,
 };
 
 use super::GcContext;
@@ -60,6 +60,8 @@ impl CombinedUsage {
 pub(super) struct Roots {
     /// The disks whose packs the head's disk owns: itself, and the ancestors that have transferred theirs to it.
     pub disk_ids: BTreeSet<DiskId>,
+    /// The heads of those ancestors, nearest first.
+    pub ancestor_keys: Vec<(DiskId, DiskKey)>,
     /// Require the versions of those ancestors.
     pub ancestor_preconditions: Vec<Precondition>,
     pub current: CombinedUsage,
@@ -78,6 +80,7 @@ impl Roots {
     pub fn new(head: &Head, inherited: &[StoredHead]) -> Self {
         Self {
             disk_ids: inherited.iter().map(|ancestor| ancestor.head.id).chain([head.id]).collect(),
+            ancestor_keys: inherited.iter().map(|ancestor| (ancestor.head.id, ancestor.key.clone())).collect(),
             ..Self::default()
         }
     }

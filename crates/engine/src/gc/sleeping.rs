@@ -310,7 +310,7 @@ impl GcContext<'_> {
         let (result, mut inventory) = futures::join!(self.update_roots(&mut roots, head), list_packs);
         result?;
         let (listed, garbage) = (inventory.clone(), roots.extract_garbage(head, &mut inventory));
-        self.check_garbage(checked_ids, &stored.key, head, &garbage).await?;
+        self.check_garbage(checked_ids, &stored.key, head, &roots.ancestor_keys, &garbage).await?;
         self.delete_objects(
             &garbage,
             &roots.list_preconditions(head, self.create_precondition(&stored.key, head), &garbage),

@@ -31,7 +31,7 @@ impl GcContext<'_> {
         checked_ids: &mut BTreeSet<DiskId>,
     ) -> Result<()> {
         let garbage = self.list_garbage_pages(stored).await?;
-        self.check_garbage(checked_ids, &stored.key, &stored.head, &garbage).await?;
+        self.check_garbage(checked_ids, &stored.key, &stored.head, &[], &garbage).await?;
         self.delete_objects(&garbage, &[self.create_precondition(&stored.key, &stored.head)]).await
     }
 

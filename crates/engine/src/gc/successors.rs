@@ -80,7 +80,7 @@ impl GcContext<'_> {
         roots.ancestor_preconditions = self.create_preconditions(&inherited);
         self.update_roots(&mut roots, &owner.head).await?;
         let garbage = roots.extract_garbage(&owner.head, &mut self.list_packs(&[ancestor.head.id].into()).await);
-        self.check_garbage(&mut BTreeSet::new(), &owner.key, &owner.head, &garbage).await?;
+        self.check_garbage(&mut BTreeSet::new(), &owner.key, &owner.head, &roots.ancestor_keys, &garbage).await?;
         let head_precondition = self.create_precondition(&owner.key, &owner.head);
         self.delete_objects(&garbage, &roots.list_preconditions(&owner.head, head_precondition, &garbage)).await
     }

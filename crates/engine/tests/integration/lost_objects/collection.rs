@@ -452,6 +452,66 @@ async fn does_not_compact_a_live_head_that_a_later_disk_of_its_name_hides() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purged_fork_that_is_left_over_from_before_a_restore_keeps_the_packs_of_the_restored_disk() {
+    let (cluster, [name, new_name]) = (Cluster::default(), ["disk", "renamed"].map(parse_name));
+    let start_host = || cluster.start_configured_host(|config| config.gc.is_enabled = false);
+    let host = start_host().await;
+    let image = host.create_filled_disk("disk", 4).await;
+    let head = cluster.store.get_object("heads/disk/00000000");
+    let entry_key = cluster.store.list_keys("live/").remove(0);
+    let entry = cluster.store.get_object(&entry_key);
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    host.engine.undelete_disk(&name, None, &new_name).await.unwrap();
+    host.create_snapshot("renamed", "base").await;
+    host.create_fork("fork", "renamed", "base").await;
+    host.delete_disk("renamed").await;
+    host.collect_garbage().await;
+    host.engine.shut_down().await.unwrap();
+    cluster.store.set_object("heads/disk/00000000", head);
+    cluster.store.set_object(&entry_key, entry);
+
+    let slow_host = start_host().await;
+    slow_host.delete_disk("fork").await;
+    let gate = slow_host.hold_requests(wakedisk_test_support::Method::List, "packs/");
+    let collection = tokio::spawn(slow_host.run_collection(GcOptions::default()));
+    gate.wait_until_reached().await;
+    sleep_seconds(1).await;
+    // The examination of the tombstone does this, while that of the fork relies on the earlier version.
+    let key = "heads/renamed/00000000";
+    let released = Head { successor: None, ..read_head(&cluster, key) };
+    cluster.store.set_object(key, Some(released.encode_finalized(key)));
+    gate.open();
+    collection.await.unwrap();
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_fork_that_is_left_over_from_before_a_restore_keeps_what_the_restored_disk_has_inherited() {
+    let (cluster, [name, new_name]) = (Cluster::default(), ["disk", "renamed"].map(parse_name));
+    let host = cluster.start_host().await;
+    let image = host.create_filled_disk("base", 4).await;
+    let replace_disk = async |host: &Host, parent_name, fork_name| {
+        host.create_snapshot(parent_name, "snapshot").await;
+        host.create_fork(fork_name, parent_name, "snapshot").await;
+        host.delete_disk(parent_name).await;
+        sleep_seconds(4).await;
+        host.engine.shut_down().await.unwrap();
+    };
+    replace_disk(&host, "base", "disk").await;
+    let (copy, host) = (cluster.store.copy(), cluster.start_host().await);
+    host.engine.soft_delete_disk(&name).await.unwrap();
+    host.engine.undelete_disk(&name, None, &new_name).await.unwrap();
+    replace_disk(&host, "renamed", "fork").await;
+    copy.list_keys("").iter().for_each(|key| cluster.store.set_object(key, copy.get_object(key)));
+
+    let host = cluster.start_host().await;
+    host.delete_disk("fork").await;
+    sleep_seconds(10).await;
+    run_passes(&cluster).await;
+    cluster.assert_content("disk", &image).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_the_packs_of_an_import_whose_head_is_rolled_back_to_its_reservation() {
     let (cluster, name, key) = (Cluster::default(), parse_name("disk"), "heads/disk/00000000");
     let host = cluster.start_host().await;

@@ -60,6 +60,25 @@ async fn discard_behind_a_lost_descriptor_waits_for_all_silent_sets_of_log_store
 }
 
 #[tokio::test(start_paused = true)]
+async fn descriptor_from_before_a_lane_was_added_fails_the_takeover() {
+    let mut scenario =
+        Scenario::start_configured(|config| (config.lane_count, config.flush_hedge_count) = (4, 1)).await;
+    for index in 0..20 {
+        scenario.write_and_flush([index]).await;
+    }
+    scenario.holder.process.crash();
+    let (key, mut descriptor) = (&scenario.descriptor_key, scenario.get_descriptor());
+    let current = scenario.get_descriptor_bytes();
+    (descriptor.floors, descriptor.ends) = (vec![0; 3], vec![0; 3]);
+    scenario.cluster.store.set_object(key, Some(wakedisk_format::encode_object(key, &descriptor)));
+    let result = scenario.peer.engine.wake_disk(&parse_name("disk"), wakedisk_engine::WakeMode::Force).await.map(drop);
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("lacks lane 3")), "{result:?}");
+    scenario.peer.process.crash();
+    scenario.cluster.store.set_object(key, Some(current));
+    scenario.image.assert_equal(&*start_forced_wake(&scenario.start_host().await, "disk").await).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn discard_behind_a_lost_descriptor_keeps_the_flushes_in_the_log_stores() {
     let configure = |config: &mut EngineConfig| config.log_stores = Zones::list_addresses();
     for (has_log_stores, is_zone_silent) in [(true, false), (true, true), (false, false)] {
