@@ -10,4 +10,4 @@
 
 **Open.** A tombstone that a shortcut skips is not checked. That is from reading.
 
-**Test.** `purged_fork_that_is_left_over_from_before_a_restore_keeps_what_the_restored_disk_has_inherited`. The finder's script failed before the fix.
+**Test.** `purged_fork_that_is_left_over_from_before_a_restore_keeps_what_the_restored_disk_has_inherited`, seen to fail without the fix. Its first version ran no background GC, and passed without it.

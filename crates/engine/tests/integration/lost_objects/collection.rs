@@ -488,27 +488,27 @@ async fn purged_fork_that_is_left_over_from_before_a_restore_keeps_the_packs_of_
 #[tokio::test(start_paused = true)]
 async fn purged_fork_that_is_left_over_from_before_a_restore_keeps_what_the_restored_disk_has_inherited() {
     let (cluster, [name, new_name]) = (Cluster::default(), ["disk", "renamed"].map(parse_name));
-    let host = cluster.start_host().await;
+    let host = cluster.start_collecting_host().await;
     let image = host.create_filled_disk("base", 4).await;
     let replace_disk = async |host: &Host, parent_name, fork_name| {
-        host.create_snapshot(parent_name, "snapshot").await;
-        host.create_fork(fork_name, parent_name, "snapshot").await;
+        let specification =
+            wakedisk_engine::ForkSpecification::new(&parse_name(fork_name), &parse_name(parent_name), None);
+        host.engine.fork_disk(specification).await.unwrap();
         host.delete_disk(parent_name).await;
         sleep_seconds(4).await;
         host.engine.shut_down().await.unwrap();
     };
     replace_disk(&host, "base", "disk").await;
-    let (copy, host) = (cluster.store.copy(), cluster.start_host().await);
+    let (copy, host) = (cluster.store.copy(), cluster.start_collecting_host().await);
     host.engine.soft_delete_disk(&name).await.unwrap();
     host.engine.undelete_disk(&name, None, &new_name).await.unwrap();
     replace_disk(&host, "renamed", "fork").await;
     copy.list_keys("").iter().for_each(|key| cluster.store.set_object(key, copy.get_object(key)));
 
-    let host = cluster.start_host().await;
+    let host = cluster.start_collecting_host().await;
     host.delete_disk("fork").await;
     sleep_seconds(10).await;
-    run_passes(&cluster).await;
-    cluster.assert_content("disk", &image).await;
+    image.assert_equal(&*cluster.start_host().await.wake_disk("disk").await).await;
 }
 
 #[tokio::test(start_paused = true)]
