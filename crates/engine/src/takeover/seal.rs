@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, Shared, join_all, select_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use wakedisk_format::{LogDescriptor, LogId, MAX_SKIPPED_SLOT_COUNT, keys};
+use wakedisk_format::{LogDescriptor, LogId, MAX_SKIPPED_SLOT_COUNT};
 use wakedisk_store::{Class, Direction, Environment};
 
 use super::Recoverer;
@@ -80,9 +80,8 @@ pub(super) fn list_seal_slots(lanes: impl Iterator<Item = Range<u64>>) -> Vec<Sl
 /// or that a further lane has one, which only a rolled back descriptor lacks.
 pub(super) fn check_ends(log_id: LogId, lanes: &[SealedLane], ends: &[u64]) -> Result<()> {
     if let Some(lane) = (lanes.len()..ends.len()).find(|lane| ends[*lane] > 0) {
-        let key = keys::format_descriptor_key(log_id);
         return Err(EngineError::Damaged(format!(
-            "{key} lacks lane {lane}, which has commits: an earlier version was restored"
+            "the descriptor of log {log_id} lacks lane {lane}, which has commits: an earlier version was restored"
         )));
     }
     let is_lost = |id: &SlotId| ends.get(id.lane).is_some_and(|end| *end > id.slot);
